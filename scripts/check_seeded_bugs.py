@@ -210,8 +210,8 @@ BUGS = [
     Bug(
         "report a replica in sync before its first checkpoint",
         "splice-sdk/src/instance/replication.rs",
-        "driver.connect_target(&replica)?));",
-        """driver.connect_target(&replica)?));
+        "driver.connect_replica(&replica)?));",
+        """driver.connect_replica(&replica)?));
         if IS_ENABLED {
             driver.queue_report(InstanceReport::ReplicaInSync { epoch: replica.epoch });
         }""",
@@ -236,31 +236,38 @@ BUGS = [
         "P9",
         ("--replicas",),
     ),
-    # 6: a replica never coexists with a move.
+    # 6: of a move's source, target and their replicas, only one continues.
     Bug(
-        "keep a replica through a move",
-        "splice-map/src/service/moves.rs",
-        "self.release_replica(cluster);",
-        "if !IS_ENABLED { self.release_replica(cluster); }",
-        "P[29]",
-        ("--replicas",),
+        "reveal a release that the replica has not stored",
+        "splice-sdk/src/instance/move_protection.rs",
+        "if self.source.is_some() && self.is_gated() {",
+        "if self.source.is_some() && self.is_gated() && !IS_ENABLED {",
+        "P[129]",
+        ("--replicas", "--move-faults"),
     ),
     Bug(
-        "keep a replica through a move",
-        "splice-map/src/service/moves.rs",
-        "let has_replica = self.replication.is_in_sync();",
-        "let has_replica = self.replication.is_in_sync() && !IS_ENABLED;",
-        "P[29]",
-        ("--replicas",),
+        "stage before the target's replica has the checkpoint",
+        "splice-sdk/src/transfer/target.rs",
+        "!it.is_answered()",
+        "!it.is_answered() && !IS_ENABLED",
+        "P9",
+        ("--replicas", "--move-faults"),
     ),
     Bug(
-        "keep a replica through a move",
-        "splice-sdk/src/instance/replication.rs",
-        "if view.dropped_replica_epoch >= replication.epoch",
-        """let is_moving = view.route.as_ref().is_some_and(|route| route.pending.is_some());
-        if IS_ENABLED && is_moving || view.dropped_replica_epoch >= replication.epoch""",
+        "activate a target with an open gate",
+        "splice-sdk/src/instance/handover.rs",
+        "self.links.close_gate();",
+        "if !IS_ENABLED { self.links.close_gate(); }",
         "P[29]",
-        ("--replicas",),
+        ("--replicas", "--move-faults"),
+    ),
+    Bug(
+        "send a dirty part only to a move's target",
+        "splice-sdk/src/context/mod.rs",
+        ".chain(&mut self.replica_copier)",
+        ".chain(&mut self.replica_copier).take(2 - usize::from(IS_ENABLED))",
+        "P[29]",
+        ("--replicas", "--move-faults"),
     ),
     Bug(
         "drop the replica of a dead holder at an admission",

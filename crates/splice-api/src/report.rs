@@ -23,7 +23,8 @@ pub fn strip_process_output(reason: &str) -> &str {
 pub enum InstanceReport {
     /// It listens on its first address. This makes it the holder, or grants its move.
     Ready { pid: u32 },
-    /// The source released the service to the grant with the target epoch `epoch`.
+    /// The source released the service to the grant with the target epoch `epoch`. Its replica
+    /// reports that too, without statistics.
     Released { epoch: Epoch, statistics: HandoverStatistics },
     /// The source will never release to the target epoch `epoch`.
     Aborted {
@@ -67,6 +68,10 @@ pub enum InstanceReport {
     ReplicaQueryAnswered { query: MapVersion },
     /// It has received `InstanceView::replica_query`. If both instances have, control keeps both.
     ReplicaQueryAcknowledged { query: MapVersion },
+    /// It can keep a replica through a readdress, and supports the next replica of a move. With
+    /// `can_checkpoint`, it also keeps its replica as a source. It precedes `ReplicaSupport`, and
+    /// needs `InstanceView::accepts_move_protection`.
+    MoveProtection { can_checkpoint: bool },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -271,4 +271,10 @@ pub struct InstanceView {
     /// `InstanceReport::ReplicaQueryAnswered` if it stays open or the peer is certainly lost.
     #[serde(default)]
     pub replica_query: Option<MapVersion>,
+    /// Control accepts `InstanceReport::MoveProtection`.
+    #[serde(default)]
+    pub accepts_move_protection: bool,
+    /// The replica of the active move's target. It must have the checkpoint before the release.
+    #[serde(default)]
+    pub next_replica: Option<Placement>,
 }

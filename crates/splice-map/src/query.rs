@@ -151,9 +151,16 @@ impl RouteMap {
             (MovePhase::Finished, _) => return None,
             (MovePhase::Queued, _) => describe_queue_wait(self.find_service(&status.service).ok()?),
             (MovePhase::Starting, _)
-                if self.find_service(&status.service).ok()?.replication.is_in_sync() =>
+                if self.find_service(&status.service).ok()?.replication.get_query().is_some() =>
             {
                 format!("the source on host {} to release its replica", get_host(&status.source)?)
+            }
+            (MovePhase::Starting, _)
+                if self.find_service(&status.service).ok()?.get_ungranted_target().is_some() =>
+            {
+                let service = self.find_service(&status.service).ok()?;
+                let replica = service.get_next_replica().or(service.get_replica())?;
+                format!("the replica on host {} to be ready", replica.host)
             }
             (MovePhase::Starting, MoveMode::Move) => {
                 format!("the target on host {} to start", get_host(&status.target)?)

@@ -135,6 +135,8 @@ impl RouteMap {
                 replica: None,
                 dropped_replica_epoch: Epoch::default(),
                 replica_query: None,
+                accepts_move_protection: false,
+                next_replica: None,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -168,6 +170,8 @@ impl RouteMap {
             replica: service.replication.get_ready_placement(),
             dropped_replica_epoch: service.replication.dropped_epoch,
             replica_query: service.get_replica_query(instance_id),
+            accepts_move_protection: service.is_replicated() && self.cluster.is_version_4(),
+            next_replica: service.replication.next_replica.as_ref().map(|it| it.placement),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

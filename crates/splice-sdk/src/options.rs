@@ -49,6 +49,11 @@ pub struct Options {
     pub move_refusal: Option<String>,
     /// Refuses a replica with this reason. `move_refusal` implies it.
     pub replica_refusal: Option<String>,
+    /// The service's hooks allow checkpoints between `handle_prepare` and the pause, so it keeps its
+    /// replica during a move. Only two kinds of service need it. One with `handle_replication` must
+    /// track the replica's parts separately, and send them with `Context::copy_replica_part`. One with
+    /// both `handle_prepare` and `poll_freeze` must check `Context::is_checkpointing` in `handle_abort`.
+    pub checkpoints_during_moves: bool,
     /// Sends one snapshot ahead of the pause, and in the pause only the chunks that changed.
     ///
     /// That takes the network's bandwidth out of the pause with no change to the service. It is
@@ -87,6 +92,7 @@ impl Default for Options {
             raw_websocket: false,
             move_refusal: None,
             replica_refusal: None,
+            checkpoints_during_moves: false,
             chunk_differences: false,
         }
     }

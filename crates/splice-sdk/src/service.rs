@@ -154,7 +154,9 @@ pub trait Service {
     fn handle_turn_end(&mut self, context: &mut Context) {}
 
     /// A move began. [`Context::copy_part`] works from now on.
-    fn handle_prepare(&mut self, context: &mut Context) {}
+    fn handle_prepare(&mut self, context: &mut Context) {
+        context.hooks.has_default_handle_prepare = true;
+    }
 
     /// Polled on each turn of the event loop until the service has copied enough ahead.
     fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
@@ -182,7 +184,9 @@ pub trait Service {
 
     /// Replication to a replica starts or ends. In between, [`Context::copy_part`] works, and
     /// [`poll_prepare`](Self::poll_prepare) is polled until the service has copied enough ahead.
-    fn handle_replication(&mut self, context: &mut Context, is_on: bool) {}
+    fn handle_replication(&mut self, context: &mut Context, is_on: bool) {
+        context.hooks.has_default_handle_replication = true;
+    }
 
     /// Polled before each checkpoint for a replica, until the service has finished its work in
     /// progress. An error drops the replica.

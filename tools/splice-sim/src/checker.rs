@@ -2,7 +2,7 @@
 //!
 //! It is outside every node, so neither a crash nor a checkpoint can roll it back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use splice_proto::{
     id::{Epoch, Generation, ServiceId},
@@ -24,6 +24,7 @@ pub struct Checker {
     pub history: History,
     /// Each generation that has been active, with the epoch that it is released to, if any.
     generations: BTreeMap<(ServiceId, Generation), Option<Epoch>>,
+    releases: BTreeSet<((ServiceId, Generation), Epoch)>,
     /// The epoch at which the instance that holds each generation was activated.
     pub active_epochs: BTreeMap<(ServiceId, Generation), Epoch>,
 }
@@ -135,11 +136,20 @@ impl Checker {
         let is_named = self.history.named_holders.contains(&placement.instance_id);
         assert!(is_named, "P9: a replica is active without its promotion");
         let released_epoch = self.generations.insert(lineage, Some(placement.epoch)).flatten();
-        assert!(released_epoch.is_none(), "P9: a replica and a move's target both hold a service");
+        // The target's own replica has a higher epoch, and the source's a lower one.
+        assert!(
+            released_epoch < Some(placement.epoch),
+            "P9: a replica and a move's target both hold a service"
+        );
     }
 
-    pub fn record_release(&mut self, lineage: (ServiceId, Generation), epoch: Epoch) {
-        self.active_epochs.remove(&lineage);
-        self.generations.insert(lineage, Some(epoch));
+    /// Returns whether the release is new. A source and its replica both report it.
+    pub fn record_release(&mut self, lineage: (ServiceId, Generation), epoch: Epoch) -> bool {
+        let is_new = self.releases.insert((lineage, epoch));
+        if is_new {
+            self.active_epochs.remove(&lineage);
+            self.generations.insert(lineage, Some(epoch));
+        }
+        is_new
     }
 }

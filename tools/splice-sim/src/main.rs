@@ -157,7 +157,14 @@ mod tests {
     fn one_failure_around_a_move_costs_a_replicated_service_nothing() {
         let options = Options { has_replicas: true, has_move_faults: true, ..Options::default() };
         let coverage = run_seeds(0..200, options).expect("seed failed");
-        for name in ["failed restores", "releases"] {
+        for name in [
+            "failed restores",
+            "host failures before a grant",
+            "host failures during a grant",
+            "host failures in a pause",
+            "host failures after a release",
+            "releases stored by a replica",
+        ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }
     }

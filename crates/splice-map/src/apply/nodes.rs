@@ -288,10 +288,15 @@ impl RouteMap {
 
     /// Releases the replicas on `host`. The scheduler rebuilds them elsewhere.
     pub(super) fn release_host_replicas(&mut self, host: &str) {
-        let replicas =
-            self.iter_host_instances(host).filter(|(service, it)| service.is_replica(it.id()));
-        for service_id in replicas.map(|(service, _)| service.id()).collect::<Vec<_>>() {
-            self.update_service(service_id, |service, cluster| service.release_replica(cluster));
+        let replicas: Vec<_> = (self.iter_host_instances(host))
+            .filter(|(service, it)| service.is_any_replica(it.id()))
+            .map(|(service, it)| (service.id(), service.is_next_replica(it.id())))
+            .collect();
+        for (service_id, is_next) in replicas {
+            self.update_service(service_id, |service, cluster| match is_next {
+                true => service.drop_next_replica(),
+                false => service.release_replica(cluster),
+            });
         }
     }
 

@@ -82,7 +82,7 @@ impl RouteMap {
                 && it.pid.is_none()
         })?;
         let build = Build { program_digest, ..instance.build };
-        let attempt = (service.get_active_move())
+        let attempt = (service.get_active_move().filter(|_| !service.is_any_replica(instance_id)))
             .map(|record| (record.id(), self.choose_withdrawal(service, record, build)));
         self.update_service(service.id(), |service, cluster| {
             service.get_instance_mut(instance_id)?.build = build;

@@ -69,7 +69,7 @@ pub(super) fn plan_admissions(
         }
         admission.plan_launch(service);
     }
-    // An admission drops the replica, so a service with a due move gets one only if that must wait.
+    // A move replaces the replica, so a service with a due move gets one only if that must wait.
     let (moving, staying): (Vec<_>, Vec<_>) =
         observation.iter_due_replicas().partition(|service| {
             service.get_admissible_move().is_some_and(|record| record.due_at_ms <= now_ms)
@@ -169,14 +169,19 @@ impl<'a> MovePlanner<'a, '_> {
             }
             let service = &map.services[&service_id];
             let Some(record) = service.get_move(move_id) else { continue };
-            match self.select_host(service, record, &key.1) {
-                Ok(host) => {
+            match self.select_hosts(service, record, &key.1) {
+                Ok((host, replica_host)) => {
                     self.reservations.release_target(service_id, &mut self.capacity);
                     self.capacity.reserve_move(service, record, host);
                     for key in list_trial_batches(service, record) {
                         *self.trial_counts.entry(key).or_default() += 1;
                     }
                     self.decisions.push(Decision::Admit { move_id, host: host.to_owned() });
+                    if let Some(host) = replica_host {
+                        self.capacity.reserve_next_replica(service, host);
+                        let step = ReplicaStep::LaunchNext { host: host.to_owned() };
+                        self.decisions.push(Decision::Replicate { service_id, step });
+                    }
                 }
                 // Smaller moves must not keep overtaking one that needs the whole budget.
                 Err(Blocker::TransferBudget(host)) if host == key.1 => continue,
@@ -185,6 +190,17 @@ impl<'a> MovePlanner<'a, '_> {
             }
             heads.extend(pop_due(index));
         }
+    }
+
+    /// Returns the hosts of the target and of its replica.
+    fn select_hosts(
+        &self,
+        service: &'a ServiceRecord,
+        record: &'a MoveRecord,
+        source_host: &'a str,
+    ) -> Result<(&'a str, Option<&'a str>), Blocker<'a>> {
+        let host = self.select_host(service, record, source_host)?;
+        Ok((host, self.capacity.select_next_replica_host(service, record, host)?))
     }
 
     fn select_host(
@@ -298,7 +314,7 @@ impl<'a> MovePlanner<'a, '_> {
         let holder = service.get_holder().filter(|_| service.is_idle() && service.has_agent());
         let blocker = holder.and_then(|holder| {
             let result = self.capacity.check_queue(record.status.operation_id, &holder.host);
-            result.and_then(|()| self.select_host(service, record, &holder.host)).err()
+            result.and_then(|()| self.select_hosts(service, record, &holder.host)).err()
         });
         blocker.map_or_else(|| describe_queue_wait(service), |blocker| blocker.to_string())
     }

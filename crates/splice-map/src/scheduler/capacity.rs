@@ -79,6 +79,8 @@ pub(super) struct Capacity<'a> {
     active_move_count: u32,
     group_move_counts: FxHashMap<&'a str, u32>,
     operation_move_counts: FxHashMap<OperationId, u32>,
+    /// The operations with a source that is about to free its capacity.
+    retiring_operations: BTreeSet<OperationId>,
     /// The active moves of each operation that were admitted within [`RATE_WINDOW_MS`].
     recent_move_counts: FxHashMap<OperationId, u64>,
     /// The sum of `incoming_count` over the hosts of each failure domain.
@@ -129,6 +131,7 @@ impl<'a> Capacity<'a> {
             active_move_count: 0,
             group_move_counts: FxHashMap::default(),
             operation_move_counts: FxHashMap::default(),
+            retiring_operations: BTreeSet::new(),
             recent_move_counts: FxHashMap::default(),
             domain_incoming_counts: FxHashMap::default(),
         };
@@ -142,6 +145,16 @@ impl<'a> Capacity<'a> {
             }
             if let Some(replica) = service.get_replica().filter(|_| service.is_unprotected()) {
                 capacity.charge_replica(service, &replica.host);
+            }
+            if let Some(replica) = service.get_next_replica() {
+                capacity.charge_arrival(
+                    &replica.host,
+                    observation.estimate_state_bytes(service),
+                    0,
+                );
+            }
+            for record in service.iter_moves(MovePhase::Retiring) {
+                capacity.retiring_operations.extend(record.status.operation_id);
             }
         }
         capacity.candidates = (capacity.hosts.iter().enumerate())

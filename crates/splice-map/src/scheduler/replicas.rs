@@ -16,6 +16,8 @@ use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::
 const HOLDER_ANSWER_TIMEOUT_MS: u64 = 1_000;
 /// A replica has at least this time to start on a host that has missed heartbeats.
 const MIN_START_TIMEOUT_MS: u64 = 1_000;
+/// A replica that is ready reports its support within this time, unless it is built on release 0.2.0.
+const SUPPORT_TIMEOUT_MS: u64 = 3_000;
 /// Outside a full scan, a plan ends after it has found this many replicas blocked.
 const MAX_BLOCKED_REPLICAS: usize = 64;
 /// A scan records the blockers of at most this many replicas.
@@ -85,11 +87,8 @@ impl<'a> Observation<'a> {
         let (epoch, timeout_ms) = (replica.placement.epoch, self.config.grant_timeout_ms);
         let step = match replica.state {
             ReplicaState::Starting => {
-                // Another start costs little, and the service is unprotected meanwhile.
-                let is_silent = self.has_missed_heartbeats(host)
-                    && self.has_elapsed(replica.changed_at_ms, MIN_START_TIMEOUT_MS);
-                let reason = (is_silent.then(|| format!("the agent of host {host} is silent")))
-                    .or_else(|| self.find_start_failure(service, host, replica.changed_at_ms))?;
+                let reason =
+                    self.find_replica_start_failure(service, host, replica.changed_at_ms)?;
                 ReplicaStep::Abandon { epoch, reason }
             }
             ReplicaState::Syncing => {
@@ -106,6 +105,43 @@ impl<'a> Observation<'a> {
             }
         };
         Some(Decision::Replicate { service_id: service.id(), step })
+    }
+
+    /// Gives up on the replica of a move's target if it delays the grant.
+    pub fn check_next_replica(&self, service: &ServiceRecord) -> Option<Decision> {
+        let replica = service
+            .replication
+            .next_replica
+            .as_ref()
+            .filter(|_| service.route.pending.is_none())?;
+        let (instance, target) = (service.get_next_replica()?, service.get_successor()?);
+        let reason = if instance.pid.is_none() {
+            self.find_replica_start_failure(service, &instance.host, replica.changed_at_ms)?
+        } else {
+            // The start of the target has its own timeout.
+            let timeout_ms = match (&instance.replica_support, &target.replica_support) {
+                (None, _) => SUPPORT_TIMEOUT_MS,
+                (_, None) => self.config.start_timeout_ms,
+                _ => return None,
+            };
+            self.has_elapsed(replica.changed_at_ms, timeout_ms).then_some(())?;
+            format!("the program reported no support for replicas in {timeout_ms} ms")
+        };
+        let step = ReplicaStep::Abandon { epoch: replica.placement.epoch, reason };
+        Some(Decision::Replicate { service_id: service.id(), step })
+    }
+
+    fn find_replica_start_failure(
+        &self,
+        service: &ServiceRecord,
+        host: &str,
+        started_at_ms: u64,
+    ) -> Option<String> {
+        // Another start costs little, and the service is unprotected or its move waits meanwhile.
+        let is_silent = self.has_missed_heartbeats(host)
+            && self.has_elapsed(started_at_ms, MIN_START_TIMEOUT_MS);
+        (is_silent.then(|| format!("the agent of host {host} is silent")))
+            .or_else(|| self.find_start_failure(service, host, started_at_ms))
     }
 
     /// Iterates over the services whose next replica waits only for capacity.

@@ -40,6 +40,7 @@ impl Observation<'_> {
         for service in self.map.iter_in_transition() {
             decisions.extend(self.check_recovery(service));
             decisions.extend(self.check_replica(service));
+            decisions.extend(self.check_next_replica(service));
             decisions
                 .extend(service.moves.iter().filter_map(|found| self.check_move(service, found)));
         }
@@ -65,7 +66,7 @@ impl Observation<'_> {
     fn check_move(&self, service: &ServiceRecord, record: &MoveRecord) -> Option<Decision> {
         let (status, epoch) = (&record.status, record.target()?.epoch);
         let reason = match status.phase {
-            MovePhase::Starting if service.replication.is_in_sync() => {
+            MovePhase::Starting if service.get_ungranted_target().is_some() => {
                 let timeout_ms = self.config.grant_timeout_ms;
                 self.has_elapsed(status.admitted_at_ms?, timeout_ms)
                     .then(|| format!("the source did not answer within {timeout_ms} ms"))?

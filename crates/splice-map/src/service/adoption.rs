@@ -153,9 +153,11 @@ impl ServiceRecord {
         }
         let pid = listed.and_then(|it| it.pid).or(Some(UNKNOWN_PID));
         self.instances.push(InstanceRecord { pid, may_be_active: true, ..record });
-        let (state, changed_at_ms) = (ReplicaState::InSync, cluster.time_ms);
         self.replication.replica =
-            Some(ReplicaRecord { placement, state, changed_at_ms, query: None });
+            Some(ReplicaRecord::new(placement, ReplicaState::InSync, cluster));
+        if placement.epoch < self.holder_epoch {
+            self.reserve_promotion_epoch();
+        }
         Some(())
     }
 

@@ -11,7 +11,7 @@ use splice_proto::{
 };
 
 use super::{Build, ServiceRecord, adoption::UNKNOWN_PID};
-use crate::{Since2, Since3, Stored, state::Cluster};
+use crate::{Since2, Since3, Since4, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstanceRecord {
@@ -40,6 +40,12 @@ pub(crate) struct InstanceRecord {
     /// Set by its `ReplicaSupport` report. The error is why it cannot replicate.
     #[serde(with = "As::<Since3>")]
     pub replica_support: Option<Result<(), String>>,
+    /// Set by its `MoveProtection` report, which release 0.3.0 does not send.
+    #[serde(with = "As::<Since4>")]
+    pub can_checkpoint_in_move: Option<bool>,
+    /// The epoch in which it became the holder at its first address, if it was a replica.
+    #[serde(with = "As::<Since4>")]
+    pub promotion_epoch: Option<Epoch>,
 }
 
 /// Where a new instance runs.
@@ -56,7 +62,10 @@ impl InstanceRecord {
     }
 
     pub fn get_address(&self, epoch: Epoch) -> Option<&AssignedAddress> {
-        self.addresses.iter().find(|assigned| assigned.epoch == epoch)
+        let find_address = |epoch| self.addresses.iter().find(|assigned| assigned.epoch == epoch);
+        // An agent would remove an address whose epoch changes, so a promotion leaves that as it is.
+        let is_promotion = self.promotion_epoch == Some(epoch);
+        find_address(epoch).or(find_address(self.first_placement.epoch).filter(|_| is_promotion))
     }
 
     /// Returns whether it occupies an address at which it will never serve again.
@@ -111,6 +120,8 @@ impl ServiceRecord {
             launched_at_ms: cluster.time_ms,
             build: self.revisions.running,
             replica_support: None,
+            can_checkpoint_in_move: None,
+            promotion_epoch: None,
         }
     }
 
@@ -126,11 +137,15 @@ impl ServiceRecord {
         let assigned =
             AssignedAddress { epoch: placement.epoch, address, state: AddressState::Adding };
         self.get_instance_mut(placement.instance_id)?.addresses.push(assigned);
+        if self.replication.replica.is_some() && cluster.is_version_4() {
+            self.reserve_promotion_epoch();
+        }
         Some(placement)
     }
 
     pub fn set_address_state(&mut self, id: InstanceId, epoch: Epoch, state: AddressState) {
         let Some(instance) = self.get_instance_mut(id) else { return };
+        let epoch = instance.get_address(epoch).map_or(epoch, |assigned| assigned.epoch);
         for assigned in instance.addresses.iter_mut().filter(|assigned| assigned.epoch == epoch) {
             assigned.state = state;
         }
@@ -179,7 +194,7 @@ impl ServiceRecord {
             generation: self.route.generation,
             placement: instance.first_placement,
             is_move_target: self.route.holder.is_some(),
-            is_replica: self.is_replica(instance.id()),
+            is_replica: self.is_any_replica(instance.id()),
             roster: cluster.get_roster(self.spec.group_name()),
         }
     }

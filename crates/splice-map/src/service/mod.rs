@@ -2,6 +2,7 @@
 
 mod adoption;
 mod instance;
+mod move_protection;
 mod moves;
 mod ownership;
 mod replica;
@@ -49,7 +50,7 @@ pub(crate) struct ServiceRecord {
     /// The highest epoch and generation that may have been issued.
     pub last_epoch: Epoch,
     pub last_generation: Generation,
-    /// Every process that may exist. At most the holder and one other have `Directive::Run`.
+    /// Every process that may exist. Only the holder, its successor and their replicas have `Directive::Run`.
     pub instances: Vec<InstanceRecord>,
     /// The unfinished moves. At most one is starting or granted.
     pub moves: Vec<MoveRecord>,
@@ -162,7 +163,7 @@ impl ServiceRecord {
         self.instances.iter().find(|instance| {
             instance.directive == Directive::Run
                 && !self.is_holder(instance.id())
-                && !self.is_replica(instance.id())
+                && !self.is_any_replica(instance.id())
         })
     }
 

@@ -93,6 +93,12 @@ impl MoveRecord {
         matches!(self.status.phase, MovePhase::Starting | MovePhase::Granted)
     }
 
+    /// Returns whether an attempt has failed, and only one more is allowed.
+    pub fn is_last_retry(&self) -> bool {
+        let max_attempts = self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        self.status.attempt_count > 0 && self.status.attempt_count + 1 >= max_attempts
+    }
+
     pub fn queue_key(&self) -> (u64, MoveId) {
         (self.due_at_ms, self.id())
     }
@@ -208,7 +214,9 @@ impl ServiceRecord {
             }
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
         };
-        self.release_replica(cluster);
+        if !self.can_start_target_beside_replica() {
+            self.release_replica(cluster);
+        }
         self.start_attempt(move_id, source, target, cluster)
     }
 
@@ -232,19 +240,18 @@ impl ServiceRecord {
         Some(target)
     }
 
-    /// Grants the attempt with the target epoch `epoch`, if it is starting. While the service has a
+    /// Grants the attempt with the target epoch `epoch`, if it is starting. While it waits for a
     /// replica, the grant is left to `advance_replication`.
     pub fn grant_move(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<()> {
         let target = self.get_active_move()?.target().filter(|target| target.epoch == epoch)?;
         if self.route.pending.is_some() {
             return None;
         }
-        // Otherwise both could activate, or gateways would ignore the replica's lower epoch.
-        let has_replica = self.replication.is_in_sync();
+        let are_replicas_ready = self.prepare_replicas(target, cluster);
         if !self.is_holder(target.instance_id) {
-            self.get_instance_mut(target.instance_id)?.may_be_active = !has_replica;
+            self.get_instance_mut(target.instance_id)?.may_be_active = are_replicas_ready;
         }
-        if has_replica {
+        if !are_replicas_ready {
             return Some(());
         }
         let described_target = self.describe_placement(target);
@@ -261,7 +268,9 @@ impl ServiceRecord {
     pub fn complete_move(&mut self, epoch: Epoch, cluster: &mut Cluster) -> Option<()> {
         let grant = self.route.pending.take_if(|grant| grant.target.epoch == epoch)?;
         let source = self.route.holder?;
+        let mut target_failure = None;
         if source.instance_id != grant.target.instance_id {
+            self.replace_replica(cluster);
             self.deactivate_instance(source.instance_id, Directive::Retire);
             let target = self.get_instance(grant.target.instance_id);
             let planned = self.get_active_move().map(|record| self.plan_target_build(record));
@@ -271,8 +280,11 @@ impl ServiceRecord {
             if self.get_successor().is_none() {
                 let reason = "the source released to a target that had stopped";
                 self.attribute_exit(reason, cluster);
-                self.take_over(reason.to_owned(), cluster);
-                return None;
+                if !self.replication.is_in_sync() {
+                    self.take_over(reason.to_owned(), cluster);
+                    return None;
+                }
+                target_failure = Some(reason);
             }
             self.recovery.reset_after_move();
         }
@@ -285,6 +297,10 @@ impl ServiceRecord {
         record.status.committed_version = Some(cluster.version);
         record.status.committed_at_ms = Some(cluster.time_ms);
         self.previous_holder = record.status.source.clone();
+        if let Some(reason) = target_failure {
+            self.promote_replica(reason, cluster);
+            self.fail_open_trial(reason, cluster);
+        }
         Some(())
     }
 
@@ -423,7 +439,7 @@ impl ServiceRecord {
         self.instances.iter().any(|instance| {
             instance.directive == Directive::Run
                 && instance.host == host
-                && !self.is_replica(instance.id())
+                && !self.is_any_replica(instance.id())
         })
     }
 

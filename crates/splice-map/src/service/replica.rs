@@ -10,8 +10,11 @@ use splice_proto::{
     route::Placement,
 };
 
-use super::{InstanceRecord, Location, MoveRecord, ServiceRecord, takeover::compute_backoff_ms};
-use crate::{Stored, state::Cluster};
+use super::{
+    InstanceRecord, Location, MoveRecord, ServiceRecord, moves::AttemptFailure,
+    takeover::compute_backoff_ms,
+};
+use crate::{Since4, Stored, state::Cluster};
 
 /// A second exit of the holder within this time is a takeover, which discards poison input.
 const REPEATED_EXIT_PERIOD_MS: u64 = 60_000;
@@ -19,6 +22,7 @@ const REPEATED_EXIT_PERIOD_MS: u64 = 60_000;
 const STABLE_SYNC_MS: u64 = 1_000;
 /// The number of hosts with recent failures that the next replica avoids.
 const MAX_FAILED_HOSTS: usize = 8;
+const FAILOVER_REASON: &str = "the service failed over";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Replication {
@@ -41,6 +45,12 @@ pub(crate) struct Replication {
     pub launch_due_at_ms: u64,
     /// What the scheduler lacks for the next replica.
     pub waiting_for: Option<String>,
+    /// The replica of the active move's target. It is `Syncing` once it is ready.
+    #[serde(with = "As::<Since4>")]
+    pub next_replica: Option<ReplicaRecord>,
+    /// The least epoch of a promotion. It exceeds that of every readdress, and no later move's.
+    #[serde(with = "As::<Since4>")]
+    pub promotion_epoch: Epoch,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +62,21 @@ pub(crate) struct ReplicaRecord {
     /// When it entered `state`.
     pub changed_at_ms: u64,
     pub query: Option<ReplicaQuery>,
+    /// It has the checkpoint of a move, and the holder has not yet reported one of its own.
+    #[serde(with = "As::<Since4>")]
+    pub is_unconfirmed: bool,
+}
+
+impl ReplicaRecord {
+    pub(super) fn new(placement: Placement, state: ReplicaState, cluster: &Cluster) -> Self {
+        Self {
+            placement,
+            state,
+            changed_at_ms: cluster.time_ms,
+            query: None,
+            is_unconfirmed: false,
+        }
+    }
 }
 
 /// An open question to the holder and its replica, because one does not hear the other, or the replica
@@ -117,6 +142,10 @@ pub enum ReplicaStep {
         epoch: Epoch,
         reason: String,
     },
+    /// Starts the replica of the target of the move that is starting.
+    LaunchNext {
+        host: String,
+    },
 }
 
 impl Replication {
@@ -149,11 +178,11 @@ impl Replication {
         }
     }
 
-    fn find_replica(&mut self, epoch: Epoch) -> Option<&mut ReplicaRecord> {
+    pub(super) fn find_replica(&mut self, epoch: Epoch) -> Option<&mut ReplicaRecord> {
         self.replica.as_mut().filter(|replica| replica.placement.epoch == epoch)
     }
 
-    fn add_failed_host(&mut self, host: String) {
+    pub(super) fn add_failed_host(&mut self, host: String) {
         self.failed_hosts.retain(|failed_host| *failed_host != host);
         self.failed_hosts.truncate(MAX_FAILED_HOSTS - 1);
         self.failed_hosts.insert(0, host);
@@ -199,6 +228,9 @@ impl ServiceRecord {
             ReplicaStep::Launch { host } => {
                 self.launch_replica(&host, cluster);
             }
+            ReplicaStep::LaunchNext { host } => {
+                self.launch_next_replica(&host, cluster);
+            }
             ReplicaStep::Defer { waiting_for } => {
                 self.replication.waiting_for = Some(waiting_for).filter(|_| self.needs_replica());
             }
@@ -206,6 +238,12 @@ impl ServiceRecord {
                 if !self.replication.is_in_sync() && self.replication.find_replica(epoch).is_some()
                 {
                     self.fail_replica(reason, cluster);
+                } else if self
+                    .get_next_replica()
+                    .is_some_and(|it| it.first_placement.epoch == epoch)
+                    && self.route.pending.is_none()
+                {
+                    self.fail_next_replica();
                 }
             }
             ReplicaStep::Evict { epoch } => {
@@ -233,9 +271,8 @@ impl ServiceRecord {
     fn launch_replica(&mut self, host: &str, cluster: &mut Cluster) -> Option<()> {
         self.get_holder().filter(|holder| holder.host != host && self.needs_replica())?;
         let placement = self.add_instance(Location::Host(host), AddressPolicy::Random, cluster)?;
-        let (state, changed_at_ms) = (ReplicaState::Starting, cluster.time_ms);
         self.replication.replica =
-            Some(ReplicaRecord { placement, state, changed_at_ms, query: None });
+            Some(ReplicaRecord::new(placement, ReplicaState::Starting, cluster));
         self.replication.waiting_for = None;
         Some(())
     }
@@ -299,7 +336,7 @@ impl ServiceRecord {
     }
 
     /// Returns the target of the move that is ready, and not yet granted.
-    fn get_ungranted_target(&self) -> Option<Placement> {
+    pub fn get_ungranted_target(&self) -> Option<Placement> {
         let target = self.get_active_move()?.target().filter(|_| self.route.pending.is_none())?;
         let instance = self.get_instance(target.instance_id)?;
         let is_assigned = instance.get_address(target.epoch)?.state == AddressState::Assigned;
@@ -391,10 +428,16 @@ impl ServiceRecord {
 
     /// Makes the replica the holder. Returns `None` unless it is in sync.
     pub fn promote_replica(&mut self, reason: &str, cluster: &mut Cluster) -> Option<()> {
-        let source = self.get_holder().filter(|_| self.replication.is_in_sync())?;
-        let (source_id, source_host) = (source.id(), source.host.clone());
+        let source = self.route.holder.filter(|_| self.replication.is_in_sync())?;
+        let source_id = source.instance_id;
+        let source_host = match self.get_holder() {
+            Some(holder) => holder.host.clone(),
+            // The target of a move has exited before the report of the release.
+            None => self.find_move_by_epoch(source.epoch)?.status.target.as_ref()?.host.clone(),
+        };
         let target = self.get_replica()?;
-        let (placement, build) = (target.first_placement, target.build);
+        let epoch = target.first_placement.epoch.max(self.replication.promotion_epoch);
+        let (placement, build) = (Placement { epoch, ..target.first_placement }, target.build);
         cluster.record_failover(Failover {
             service: self.spec.name.clone(),
             epoch: placement.epoch,
@@ -405,10 +448,18 @@ impl ServiceRecord {
             activated_at_ms: None,
         });
         if let Some(target) = self.get_active_move().and_then(MoveRecord::target) {
-            self.abandon_attempt(target.epoch, "the service failed over".to_owned(), cluster);
+            self.abandon_attempt(target.epoch, FAILOVER_REASON.to_owned(), cluster);
+            // Only the replica knows whether the source has released a granted move.
+            if target.instance_id == source_id {
+                self.abort_grant_after_failover(cluster);
+            }
         }
         // It may be active until the replica, which still acknowledges its checkpoints, knows this.
-        self.get_instance_mut(source_id)?.directive = Directive::Stop;
+        if let Some(instance) = self.get_instance_mut(source_id) {
+            instance.directive = Directive::Stop;
+        }
+        self.get_instance_mut(placement.instance_id)?.promotion_epoch =
+            cluster.is_version_4().then_some(epoch);
         (self.route.holder, self.holder_epoch) = (Some(placement), placement.epoch);
         self.revisions.running = build;
         self.recovery.reset_after_move();
@@ -426,11 +477,20 @@ impl ServiceRecord {
         if let Some(deposed_id) = self.replication.deposed_id.take() {
             self.deactivate_instance(deposed_id, Directive::Stop);
             cluster.record_failover_activation(&self.spec.name, self.holder_epoch);
+            self.abort_grant_after_failover(cluster);
+        }
+    }
+
+    fn abort_grant_after_failover(&mut self, cluster: &mut Cluster) {
+        if let Some(grant) = self.route.pending {
+            let failure = AttemptFailure::from_reason(FAILOVER_REASON.to_owned());
+            self.abort_grant(grant.target.epoch, failure, cluster);
         }
     }
 
     pub(super) fn end_replication(&mut self) {
         self.drop_replica();
+        self.drop_next_replica();
         (self.replication.deposed_id, self.replication.exited_at_ms) = (None, None);
     }
 
@@ -438,9 +498,9 @@ impl ServiceRecord {
     /// checkpoints may be old. The holder learns of the drop once it is verified.
     pub fn forget_replica(&mut self) {
         // The adopted route may be later than the backup, and name its replica as the holder.
-        let replica_id =
-            self.get_replica().map(InstanceRecord::id).filter(|&id| !self.is_holder(id));
-        self.instances.retain(|instance| Some(instance.id()) != replica_id);
+        let replica_ids = [self.get_replica(), self.get_next_replica()]
+            .map(|replica| replica.map(InstanceRecord::id).filter(|&id| !self.is_holder(id)));
+        self.instances.retain(|instance| !replica_ids.contains(&Some(instance.id())));
         if let Some(Placement { instance_id, epoch, .. }) = self.get_ungranted_target() {
             self.set_address_state(instance_id, epoch, AddressState::Removing);
         }
@@ -451,6 +511,9 @@ impl ServiceRecord {
     pub(super) fn advance_replication(&mut self, cluster: &mut Cluster) {
         if !self.is_replicated() {
             self.drop_replica();
+        }
+        if !self.is_replicated() || self.get_active_move().is_none() {
+            self.drop_next_replica();
         }
         let query = self.replication.get_query();
         if query.is_some_and(|it| it.is_promotion_requested && it.has_replica_answered) {

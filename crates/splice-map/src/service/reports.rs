@@ -6,7 +6,7 @@ use splice_api::{
 use splice_proto::id::{Epoch, InstanceId};
 
 use super::ServiceRecord;
-use super::moves::AttemptFailure;
+use super::{moves::AttemptFailure, replica::ReplicaRecord};
 use crate::state::Cluster;
 
 const MAX_REASON_BYTES: usize = 512;
@@ -64,8 +64,14 @@ impl ServiceRecord {
                         Some(refusal.map(truncate_reason).map_or(Ok(()), Err));
                 }
             }
+            InstanceReport::MoveProtection { can_checkpoint } => {
+                if let Some(instance) = self.get_instance_mut(instance_id) {
+                    instance.can_checkpoint_in_move = Some(can_checkpoint);
+                }
+            }
             InstanceReport::ReplicaInSync { epoch } => {
                 if self.is_holder(instance_id) {
+                    self.confirm_replica(epoch);
                     self.advance_replica(epoch, ReplicaState::Syncing, cluster);
                 }
             }
@@ -136,7 +142,7 @@ impl ServiceRecord {
 
     /// A fenced instance cannot end a later generation, which may have clients of its own.
     fn handle_finished(&mut self, instance_id: InstanceId, cluster: &mut Cluster) {
-        let is_fenced = self.is_replica(instance_id)
+        let is_fenced = self.is_any_replica(instance_id)
             || self.get_instance(instance_id).is_none_or(|it| it.directive != Directive::Run);
         if self.is_deleted || self.recovery.is_finished || is_fenced && self.route.holder.is_some()
         {
@@ -171,6 +177,8 @@ impl ServiceRecord {
                 }
             } else if self.is_replica(instance_id) {
                 self.fail_replica(reason, cluster);
+            } else if self.is_next_replica(instance_id) {
+                self.fail_next_replica();
             } else {
                 self.abandon_target(instance.first_placement.epoch, reason, cluster);
             }
@@ -194,6 +202,9 @@ impl ServiceRecord {
         }
         if self.is_replica(instance_id) {
             self.advance_replica(placement.epoch, ReplicaState::Starting, cluster);
+        } else if self.is_next_replica(instance_id) {
+            self.replication.next_replica =
+                Some(ReplicaRecord::new(placement, ReplicaState::Syncing, cluster));
         } else if self.route.holder.is_some() {
             self.grant_move(placement.epoch, cluster);
         } else {
@@ -225,6 +236,10 @@ impl ServiceRecord {
             if attempt.target.instance_id != instance_id {
                 self.state_bytes = statistics.state_bytes;
             }
+            self.complete_move(epoch, cluster);
+        } else if self.is_replica(instance_id)
+            || self.is_holder(instance_id) && self.replication.deposed_id.is_some()
+        {
             self.complete_move(epoch, cluster);
         }
     }

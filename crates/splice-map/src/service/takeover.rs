@@ -261,18 +261,16 @@ impl ServiceRecord {
     }
 
     pub(super) fn advance_takeover(&mut self, cluster: &mut Cluster) {
-        if let Some(reason) = self.recovery.holder_loss.clone() {
+        if let Some(reason) = self.recovery.holder_loss.clone()
+            && self.promote_replica(&reason, cluster).is_none()
+        {
             match self.get_successor().filter(|target| target.may_be_active) {
                 Some(target) => {
                     let query = ActivityQuery::new(target.id(), cluster);
                     self.recovery.query.take_if(|open| open.instance_id != query.instance_id);
                     self.recovery.query.get_or_insert(query);
                 }
-                None => {
-                    if self.promote_replica(&reason, cluster).is_none() {
-                        self.take_over(reason, cluster);
-                    }
-                }
+                None => self.take_over(reason, cluster),
             }
         }
         let may_be_active = self.recovery.has_unknown_instances

@@ -52,13 +52,19 @@ fn get_replica_host(fleet: &Fleet, name: &str) -> String {
     fleet.get_service(name).replicas.remove(0).host
 }
 
+/// A replica's view omits a query about its release, but an earlier leader may have sent it.
+fn get_query(fleet: &Fleet, instance_id: InstanceId) -> splice_proto::id::MapVersion {
+    let holder = fleet.get_instance_view(instance_id).route.unwrap().holder.unwrap();
+    fleet.get_instance_view(holder.instance_id).replica_query.unwrap()
+}
+
 fn answer_query(fleet: &mut Fleet, instance_id: InstanceId) {
-    let query = fleet.get_instance_view(instance_id).replica_query.unwrap();
+    let query = get_query(fleet, instance_id);
     fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
 }
 
 fn acknowledge_query(fleet: &mut Fleet, instance_id: InstanceId) {
-    let query = fleet.get_instance_view(instance_id).replica_query.unwrap();
+    let query = get_query(fleet, instance_id);
     fleet.report(instance_id, InstanceReport::ReplicaQueryAcknowledged { query });
 }
 
@@ -289,10 +295,10 @@ fn holder_that_died_before_an_admission_is_replaced_by_its_replica() {
 #[test]
 fn eviction_keeps_the_replica_of_a_dead_holder() {
     let mut fleet = create_full_fleet(2);
-    let (_, replica) = get_pair(&fleet, "s0");
+    let (holder_id, replica) = get_pair(&fleet, "s0");
     fleet.silence_nodes(&["h0"]);
     fleet.request_move(build_move("s0"));
-    while fleet.get_instance_view(replica.instance_id).replica_query.is_none() {
+    while fleet.get_instance_view(holder_id).replica_query.is_none() {
         assert_eq!(fleet.get_service("s0").replicas.len(), 1);
         fleet.tick();
     }

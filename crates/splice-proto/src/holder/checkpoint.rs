@@ -23,6 +23,16 @@ pub(super) struct Header {
 }
 
 impl<T> Holder<T> {
+    /// Returns the target epoch of the checkpoint that this instance may restore.
+    pub fn get_checkpoint_epoch(&self) -> Epoch {
+        self.checkpoint_target.0
+    }
+
+    /// Lets this replica restore the checkpoint of the move to `epoch` and `instance_id`.
+    pub fn set_checkpoint_target(&mut self, epoch: Epoch, instance_id: InstanceId) {
+        self.checkpoint_target = (epoch, instance_id);
+    }
+
     pub(super) fn build_header(&self, target: &Placement) -> Header {
         Header {
             target: (self.generation, target.epoch, target.instance_id),
@@ -132,7 +142,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
 
     fn read_tunnels(&mut self, mut input: &[u8]) -> Result<Header, CheckpointError> {
         let header: Header = take_decoded(&mut input)?;
-        if header.target != (self.generation, self.placement.epoch, self.placement.instance_id) {
+        if header.target != (self.generation, self.checkpoint_target.0, self.checkpoint_target.1) {
             return Err(CheckpointError::WrongTarget);
         }
         let copies = std::mem::take(&mut self.received_buffers);

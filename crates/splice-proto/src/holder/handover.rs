@@ -76,6 +76,10 @@ impl<T> Holder<T> {
             // Its replica was promoted.
             return self.fence();
         }
+        if self.promotion.is_some() && holder.instance_id == self.placement.instance_id {
+            // After a readdress of the holder, a promotion has a higher epoch than the launch.
+            self.placement.epoch = self.placement.epoch.max(holder.epoch);
+        }
         self.handle_release(holder.epoch);
         for old in self.old_placements.iter_mut().filter(|old| old.placement.epoch < holder.epoch) {
             old.deadline.get_or_insert(self.now + self.settings.redirect_timeout);
@@ -125,6 +129,13 @@ impl<T> Holder<T> {
     /// Returns the step of the move or readdress to `epoch`, unless that is released or aborted.
     pub fn handover_step(&self, epoch: Epoch) -> Option<HandoverStep> {
         self.handover().filter(|it| it.grant.target.epoch == epoch).map(|handover| handover.step)
+    }
+
+    /// Returns whether the pause of a move has begun, and has not ended in an abort.
+    pub fn is_paused_for_move(&self) -> bool {
+        let step = self.handover().map(|handover| handover.step);
+        matches!(step, Some(HandoverStep::Quiescing { .. } | HandoverStep::Frozen { .. }))
+            || matches!(self.phase, Phase::Released { .. })
     }
 
     /// Reports that clients are stalled since `pause_time`, which starts the freeze timeout.

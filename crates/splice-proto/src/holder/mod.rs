@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
-    id::{Epoch, Generation, Incarnation, LinkId, MoveId, ServiceId, TunnelId},
+    id::{Epoch, Generation, Incarnation, InstanceId, LinkId, MoveId, ServiceId, TunnelId},
     interval_request::RequestedInterval,
     link::{CloseReason, Link},
     listen::Refusals,
@@ -65,6 +65,8 @@ pub struct Holder<T> {
     received_logs: ReceivedLogs,
     /// `Some` in a replica, until it activates.
     promotion: Option<Promotion>,
+    /// The epoch and instance that the checkpoint must name. In a replica, that can be a move's target.
+    checkpoint_target: (Epoch, InstanceId),
     /// Identifies the header that this holder's replica has.
     copied_header_version: Option<HeaderVersion>,
     are_datagrams_paused: bool,
@@ -176,6 +178,7 @@ impl<T> Holder<T> {
             received_buffers: ReceivedBuffers::default(),
             received_logs: ReceivedLogs::default(),
             promotion: None,
+            checkpoint_target: (placement.epoch, placement.instance_id),
             copied_header_version: None,
             are_datagrams_paused: false,
             is_window_limited: false,

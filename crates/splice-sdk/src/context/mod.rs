@@ -50,6 +50,15 @@ use crate::{
 
 const LONG_TURN_DURATION: Duration = Duration::from_millis(100);
 
+/// What the calls of the service's methods have shown about them.
+#[derive(Default)]
+pub(crate) struct Hooks {
+    pub(crate) has_default_handle_replication: bool,
+    pub(crate) has_default_handle_prepare: bool,
+    /// A checkpoint has ended with `handle_abort`.
+    pub(crate) is_aborted_by_checkpoints: bool,
+}
+
 /// A service's access to its clients, its timers and the move in progress.
 ///
 /// A call that names a closed stream or connection does nothing.
@@ -62,8 +71,11 @@ pub struct Context {
     pub(crate) holder: Holder<u64>,
     pub(crate) now: Instant,
     pub(crate) resumption: Option<Resumption>,
-    /// `Some` from the start of a move until its checkpoint is taken, and while there is a replica.
+    /// `Some` from the start of a move until its checkpoint is taken.
     pub(crate) part_copier: Option<PartCopier>,
+    /// `Some` while there is a replica. It tracks changes independently of `part_copier`.
+    pub(crate) replica_copier: Option<PartCopier>,
+    pub(crate) hooks: Hooks,
     /// Control asks that the next move copy its parts at full speed.
     pub(crate) is_move_urgent: bool,
     /// The service may have changed its state since its last snapshot for a replica.
@@ -72,8 +84,9 @@ pub struct Context {
     pub(crate) is_frozen_for_checkpoint: bool,
     /// The delays between this instance and its replicas or its former holder.
     pub(crate) peak_delay: PeakDelay,
-    /// Records for the other instance of a move, or for the replica.
+    /// Records for the other instance of a move.
     pub(crate) record_writer: RecordWriter,
+    pub(crate) replica_writer: RecordWriter,
     pub(crate) failure: Option<Error>,
     pub(crate) finish: Option<finish::Finish>,
     pub(crate) options: Options,
@@ -207,20 +220,27 @@ impl Context {
     /// Reports that a [part](crate::Service::list_parts) was changed, added or removed.
     #[inline]
     pub fn mark_dirty(&mut self, part_key: u64) {
-        if let Some(copier) = &mut self.part_copier {
+        for copier in self.part_copier.iter_mut().chain(&mut self.replica_copier) {
             copier.mark_dirty(part_key);
             self.has_service_changes = true;
         }
     }
 
-    /// Sends a part, or its removal, to the target of the move that is being prepared, or to the
-    /// replica.
+    /// Sends a part, or its removal, to the target of the move that is being prepared, or else to
+    /// the replica.
     ///
     /// It replaces `list_parts` and `snapshot_part` for state that lives outside the event loop.
     pub fn copy_part(&mut self, key: u64, part: Option<&[u8]>) {
-        if let Some(copier) = &mut self.part_copier {
+        let Some(copier) = &mut self.part_copier else { return self.copy_replica_part(key, part) };
+        copier.external_rounds.record_part();
+        push_part(&mut self.record_writer, key, part);
+    }
+
+    /// Sends a part to the replica, also during a move. See [`Options::checkpoints_during_moves`].
+    pub fn copy_replica_part(&mut self, key: u64, part: Option<&[u8]>) {
+        if let Some(copier) = &mut self.replica_copier {
             copier.external_rounds.record_part();
-            push_part(&mut self.record_writer, key, part);
+            push_part(&mut self.replica_writer, key, part);
             self.has_service_changes = true;
         }
     }
@@ -228,21 +248,28 @@ impl Context {
     /// Reports that `dirty_count` parts are left after a slice of [`copy_part`](Self::copy_part)
     /// calls. Returns whether to stop, because more copying would not shorten the pause.
     pub fn end_copy_slice(&mut self, dirty_count: u64) -> bool {
-        let Some(copier) = &mut self.part_copier else { return true };
+        let Some(copier) = self.part_copier.as_mut().or(self.replica_copier.as_mut()) else {
+            return true;
+        };
         copier.external_rounds.record_slice(dirty_count);
         copier.external_rounds.has_converged()
     }
 
     /// Makes [`end_copy_slice`](Self::end_copy_slice) forget the earlier slices, after a long wait.
     pub fn restart_copy_rounds(&mut self) {
-        if let Some(copier) = &mut self.part_copier {
+        if let Some(copier) = self.part_copier.as_mut().or(self.replica_copier.as_mut()) {
             copier.external_rounds = Default::default();
         }
     }
 
     /// Returns the bytes of [`copy_part`](Self::copy_part) that wait for the network.
     pub fn copy_backlog_bytes(&self) -> usize {
-        self.record_writer.backlog_bytes()
+        self.record_writer.backlog_bytes() + self.replica_writer.backlog_bytes()
+    }
+
+    /// Returns whether `poll_freeze` or `handle_abort` runs for a checkpoint, and not for a move.
+    pub fn is_checkpointing(&self) -> bool {
+        self.is_frozen_for_checkpoint
     }
 
     /// Calls `handle_io` with `key` whenever `descriptor` becomes readable or writable
@@ -302,6 +329,9 @@ impl Context {
             now,
             resumption: (!is_move_target).then_some(Resumption::Activate(Activation::Fresh)),
             part_copier: None,
+            replica_copier: None,
+            hooks: Hooks::default(),
+            replica_writer: RecordWriter::default(),
             is_move_urgent: false,
             has_service_changes: false,
             is_frozen_for_checkpoint: false,

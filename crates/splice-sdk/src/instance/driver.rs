@@ -34,7 +34,12 @@ pub trait Driver {
     /// Returns a socket that carries bytes only once it has authenticated `target`.
     fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
 
-    /// Answers the probes that arrive on `path`.
+    /// Like [`Self::connect_target`], for the socket of `Instance::replica_socket_mut`.
+    fn connect_replica(&mut self, replica: &Placement) -> io::Result<Self::Socket> {
+        self.connect_target(replica)
+    }
+
+    /// Answers the probes that arrive on `path`, which replaces any earlier one.
     fn start_probes(&mut self, path: &ProbePath, responder: ProbeResponder) -> io::Result<()>;
 
     fn stop_probes(&mut self);

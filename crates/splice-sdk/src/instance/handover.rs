@@ -1,9 +1,6 @@
 //! Connects the holder's handover to the state transfer, the service and the reports to control.
 
-use std::{
-    fmt::Display,
-    time::{Duration, Instant},
-};
+use std::{fmt::Display, time::Instant};
 
 use splice_api::{HandoverStatistics, InstanceReport};
 use splice_proto::{
@@ -12,7 +9,7 @@ use splice_proto::{
     route::Grant,
 };
 
-use super::{Driver, Instance, Socket};
+use super::{Driver, Instance, Socket, move_protection::Release};
 use crate::{
     MoveRefusal, Service, StopReason,
     transfer::{
@@ -36,6 +33,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     pub(super) fn start_source(&mut self, grant: &Grant, driver: &mut impl Driver<Socket = K>) {
         let epoch = grant.target.epoch;
+        if self.is_checkpoint_pending() || self.move_protection.is_abort_deferred {
+            self.move_protection.deferred_grant = Some(*grant);
+            return;
+        }
         if self.context.is_finishing() {
             return self.refuse_move_after_finish(epoch);
         }
@@ -46,12 +47,19 @@ impl<S: Service, K: Socket> Instance<S, K> {
             grant.force || self.lifecycle.termination_deadline.is_some();
         let result = driver.connect_target(&grant.target).map_err(TransferError::from);
         let result = result.and_then(|socket| {
-            self.source =
-                Some(Source::start(epoch, grant.force, &mut self.service, &mut self.context)?);
+            let next_replica = self.move_protection.next_replica;
+            self.source = Some(Source::start(
+                epoch,
+                grant.force,
+                next_replica,
+                &mut self.service,
+                &mut self.context,
+            )?);
             self.channel = Some(Channel::new(socket));
             Ok(())
         });
         result.unwrap_or_else(|error| self.fail_move(epoch, error));
+        self.check_move_hooks(driver);
     }
 
     pub(super) fn read_channel(&mut self) {
@@ -70,6 +78,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Copies one slice ahead, and goes on to the checkpoint if its time has come.
     pub(super) fn advance_source(&mut self) {
+        self.move_protection.is_copy_deferred = self.must_defer_copy();
+        if self.move_protection.is_copy_deferred {
+            return;
+        }
         if let (Some(source), Some(channel)) = (&mut self.source, &mut self.channel) {
             let result = source.copy_ahead(channel, &mut self.service, &mut self.context);
             self.check_transfer(result);
@@ -91,46 +103,56 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub(super) fn next_transfer_deadline(&self) -> Option<Instant> {
         let channel = self.channel.as_ref()?;
         match &self.source {
+            Some(_) if self.must_defer_copy() => {
+                channel.socket.is_readable().then_some(self.context.now)
+            }
+            Some(_) if self.move_protection.is_copy_deferred => Some(self.context.now),
             Some(source) => source.next_deadline(&channel.socket, &self.context),
-            None => self.target.as_ref()?.has_work(&channel.socket).then_some(self.context.now),
+            None => self
+                .target
+                .as_ref()?
+                .has_work(&channel.socket, &self.context)
+                .then_some(self.context.now),
         }
     }
 
-    pub(super) fn handle_activated(&mut self, epoch: Epoch) -> InstanceReport {
+    pub(super) fn handle_activated(&mut self, epoch: Epoch, driver: &mut impl Driver) {
         tracing::debug!(%epoch, "activating");
         let has_state = self.target.as_ref().is_none_or(Target::is_staged);
         assert!(has_state, "the service was released to a target that had not staged");
+        let replica = self.target.as_ref().and_then(|it| Some(it.relay.as_ref()?.replica));
+        if replica.is_some() {
+            // It can be promoted with the checkpoint of the move, which covers no later output.
+            self.links.close_gate();
+        }
         self.context.dispatch_resumption(&mut self.service);
         self.write_links();
         self.end_transfer();
-        InstanceReport::Active { epoch }
+        driver.queue_report(InstanceReport::Active { epoch });
+        if let Some(replica) = replica {
+            self.continue_replication(replica, driver);
+        }
     }
 
     pub(super) fn handle_aborted(&mut self, epoch: Epoch, failure: &MoveFailure) -> InstanceReport {
         tracing::warn!(%epoch, %failure, "aborted the handover");
-        self.context.dispatch_resumption(&mut self.service);
-        if !self.has_replica() {
-            self.end_transfer();
-        }
+        self.end_transfer();
+        self.move_protection.is_abort_deferred = true;
+        self.dispatch_deferred_abort();
         let (reason, is_retryable) = (failure.to_string(), failure.is_retryable());
         let is_service_fault = failure.is_service_fault();
         InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault }
     }
 
-    pub(super) fn handle_released(
-        &mut self,
-        epoch: Epoch,
-        pause_duration: Duration,
-    ) -> InstanceReport {
-        let mut statistics = HandoverStatistics::default();
+    pub(super) fn handle_released(&mut self, release: Release) -> InstanceReport {
+        let Release { epoch, pause_time, state_bytes } = release;
+        let mut statistics = HandoverStatistics { state_bytes, ..Default::default() };
         if self.source.is_some() {
-            let turn_duration = self.context.read_clock() - self.context.now;
-            statistics.stall_us = (pause_duration + turn_duration).as_micros() as u64;
+            statistics.stall_us = (self.context.read_clock() - pause_time).as_micros() as u64;
             if let Some(channel) = &mut self.channel {
                 self.context.record_writer.push(Kind::Release, 0, &[]);
                 // If this fails, the target learns of the release from a gateway or from control.
                 let _ = channel.write_records(&mut self.context.record_writer);
-                statistics.state_bytes = channel.written_bytes;
             }
             self.write_links();
             self.end_transfer();

@@ -118,8 +118,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
             );
             self.write_links();
         }
+        if let Some((replica, channel)) = self.replica.take().zip(self.channel.as_mut()) {
+            replica.announce_exit(channel);
+        }
         self.stop_service(reason);
-        (self.links, self.channel, self.replica) = (Links::new(), None, None);
+        (self.links, self.channel, self.replica_channel) = (Links::new(), None, None);
     }
 
     pub(super) fn request_exit(&mut self, reason: StopReason) {

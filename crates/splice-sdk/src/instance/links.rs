@@ -161,6 +161,10 @@ impl<K: Socket> Links<K> {
         self.released_sequence = sequence;
     }
 
+    pub(super) fn close_gate(&mut self) {
+        self.is_gated = true;
+    }
+
     pub(super) fn open_gate(&mut self) {
         (self.is_gated, self.released_sequence) = (false, self.sequence);
     }

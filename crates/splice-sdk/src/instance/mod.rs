@@ -5,6 +5,7 @@ mod finish;
 mod handover;
 mod lifecycle;
 mod links;
+mod move_protection;
 mod promotion;
 mod replica_query;
 mod replication;
@@ -15,6 +16,7 @@ pub use driver::{Driver, ProbeResponder, Socket};
 use finish::FinishProgress;
 use lifecycle::Lifecycle;
 use links::Links;
+use move_protection::MoveProtection;
 use replica_query::QueryResponder;
 use replication::Replication;
 use splice_api::{InstanceReport, Launch};
@@ -52,8 +54,11 @@ pub struct Instance<S, K: Socket> {
     replica: Option<Replica>,
     replication: Replication,
     query_responder: QueryResponder,
-    /// The connection to the other instance of `source`, `target`, `replica` or `replication`.
+    /// The connection to the other instance of `source`, `target` or `replica`.
     channel: Option<Channel<K>>,
+    /// The connection to the replica of this holder or target.
+    replica_channel: Option<Channel<K>>,
+    move_protection: MoveProtection,
     lifecycle: Lifecycle,
     finish: FinishProgress,
     read_buffer: K::Buffer,
@@ -78,6 +83,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
             replication: Replication::default(),
             query_responder: QueryResponder::default(),
             channel: None,
+            replica_channel: None,
+            move_protection: MoveProtection::default(),
             lifecycle: Lifecycle::new(launch.roster.version),
             finish: FinishProgress::default(),
             read_buffer: K::Buffer::default(),
@@ -115,6 +122,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.channel.as_mut().map(|channel| &mut channel.socket)
     }
 
+    /// Returns the connection to this instance's replica.
+    pub fn replica_socket_mut(&mut self) -> Option<&mut K> {
+        self.replica_channel.as_mut().map(|channel| &mut channel.socket)
+    }
+
     /// Reports that the descriptor which the service registered as `key` is ready.
     pub fn handle_service_io(&mut self, key: u32) {
         if self.tasks.is_some() {
@@ -142,6 +154,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn run_turn(&mut self, driver: &mut impl Driver<Socket = K>) {
         // During a pause, every client waits for the channel.
         self.read_channel();
+        self.advance_relay(driver);
         self.read_acknowledgements(driver);
         self.advance_replica(driver);
         self.apply_actions(driver);
@@ -161,6 +174,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.apply_actions(driver);
         }
         self.advance_replication(driver);
+        self.run_deferred_steps(driver);
         if self.tasks.is_some() {
             self.service.handle_turn_end(&mut self.context);
         }
@@ -207,7 +221,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.exit_reason().is_some()
             || (has_tasks || self.context.has_queued_events()) && self.is_delivering()
             || self.links.has_input() && !self.is_paused()
-            || self.is_replica() && self.target.is_none() && self.context.holder.is_promoted()
+            || self.can_promote() && self.target.is_none() && self.context.holder.is_promoted()
     }
 
     fn run_mailbox_tasks(&mut self) {
@@ -231,7 +245,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     tracing::debug!(%link, %reason, "closing link");
                     self.links.close_link(link, reason, &mut self.context.holder);
                 }
-                Action::Activated { epoch } => driver.queue_report(self.handle_activated(epoch)),
+                Action::Activated { epoch } => self.handle_activated(epoch, driver),
                 Action::GatewayLost { tunnel, stream_count } => {
                     tracing::info!(%tunnel, stream_count, "tunnel lost with its gateway");
                 }
@@ -242,7 +256,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     }
                 }
                 Action::StartTransfer(Grant { target, .. }) | Action::Bind(target)
-                    if self.has_replica() =>
+                    if !self.can_keep_replica(&target) =>
                 {
                     self.fail_move(target.epoch, "control has not dropped the replica");
                 }
@@ -255,7 +269,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     driver.queue_report(self.handle_aborted(epoch, &failure));
                 }
                 Action::Released { target, freeze_duration } => {
-                    driver.queue_report(self.handle_released(target.epoch, freeze_duration));
+                    self.start_release(target.epoch, freeze_duration, driver);
                 }
                 Action::Unbind(placement) => {
                     driver.unbind_address(&placement);

@@ -22,6 +22,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if has_input { Some(now) } else { replica.next_deadline(now) }
     }
 
+    pub(super) fn can_promote(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| !replica.is_released())
+    }
+
     /// Returns whether this replica has restored its last checkpoint, so that only the activation is left.
     pub(super) fn is_replica_restored(&self) -> bool {
         self.target.as_ref().is_some_and(Target::is_staged)
@@ -35,7 +39,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
         let is_promoted = self.context.holder.is_promoted();
         let mut result = if is_promoted { Ok(()) } else { self.store_checkpoints(driver) };
-        if is_promoted || self.target.is_some() || self.is_query_answer_due() {
+        if self.can_promote()
+            && (is_promoted || self.target.is_some() || self.is_query_answer_due())
+        {
             result = result.and_then(|()| self.restore_replica(driver));
         }
         if let Err(error) = result {
@@ -54,6 +60,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 result => result?,
             }
         }
+        if let Some(epoch) = replica.take_unreported_release() {
+            // The source may die before it tells anyone else.
+            driver.queue_report(InstanceReport::Released { epoch, statistics: Default::default() });
+        }
         if let Some(path) = replica.take_probe_path() {
             driver.start_probes(&path, ProbeResponder::EventLoop)?;
         }
@@ -66,7 +76,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     fn restore_replica(&mut self, driver: &mut impl Driver) -> Result {
         if let Some(replica) = self.replica.as_mut().filter(|_| self.target.is_none()) {
-            let epoch = self.context.holder.placement().epoch;
+            if let Some(target) = replica.get_relayed_target() {
+                self.context.holder.set_checkpoint_target(target.epoch, target.instance_id);
+            }
+            let epoch = self.context.holder.get_checkpoint_epoch();
             tracing::info!(%epoch, "restoring the last checkpoint");
             // No checkpoint is acknowledged after the one that is restored.
             self.channel = None;

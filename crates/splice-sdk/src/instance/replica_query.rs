@@ -80,6 +80,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     fn get_answer_time(&self) -> Option<Instant> {
         let time = self.query_responder.answer_time?;
         match &self.replica {
+            Some(replica) if replica.is_released() => None,
             Some(replica) if !replica.has_requested_promotion() => {
                 Some(time + UNREQUESTED_ANSWER_DELAY)
             }

@@ -3,7 +3,10 @@
 //! The first checkpoint closes the gate. From then on output leaves only after the replica has
 //! acknowledged a checkpoint that covers it, until control records that the replica is dropped.
 
-use std::time::{Duration, Instant};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use splice_api::{InstanceReport, InstanceView, SLOW_CHECKPOINT_INTERVAL_MS};
 use splice_proto::{id::Epoch, route::Placement};
@@ -30,14 +33,16 @@ pub(super) struct Replication {
     next_replica: Option<Placement>,
     /// The epoch of the last replica to which replication has started.
     epoch: Epoch,
+    /// Control has told this holder that no replica up to this epoch will be promoted.
+    dropped_epoch: Epoch,
     /// `None` without a replica, and after a failure.
-    replicator: Option<Replicator>,
+    pub(super) replicator: Option<Replicator>,
     /// Why the replica of `epoch` failed, until it is dropped.
     failure: Option<String>,
     next_request_time: Option<Instant>,
     /// When the pause began, or the last keepalive was sent.
     keepalive_time: Option<Instant>,
-    is_in_sync: bool,
+    pub(super) is_in_sync: bool,
     is_interval_slow: bool,
     next_interval_report_time: Option<Instant>,
     /// The last view asked whether the service supports replicas.
@@ -98,8 +103,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.replication.replicator.as_ref().is_some_and(Replicator::is_quiescing)
     }
 
-    /// Call it before the view's route, whose move needs the gate open.
+    /// Call it before the view's route, whose move may need the gate open.
     pub(super) fn handle_replica_view(&mut self, view: &InstanceView, driver: &mut impl Driver) {
+        self.handle_protection_view(view, driver);
         if self.query_responder.is_query_open() && view.replica_query.is_none() {
             self.repeat_request_after_failure();
         }
@@ -118,6 +124,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
         let replication = &mut self.replication;
         replication.next_replica = view.replica.filter(|it| it.epoch > replication.epoch);
+        replication.dropped_epoch = view.dropped_replica_epoch;
         // Control has no way to promote a replica for which the gate has never closed.
         let is_listed = view.replica.is_some_and(|it| it.epoch == replication.epoch);
         if view.dropped_replica_epoch >= replication.epoch || !is_listed && !self.is_gated() {
@@ -126,15 +133,22 @@ impl<S: Service, K: Socket> Instance<S, K> {
             if replicator.as_ref().is_some_and(|it| *was_queried || it.monitor.is_probing()) {
                 self.context.peak_delay.record_expiry(self.context.now);
             }
-            self.stop_replicator(driver);
-            self.replication.failure = None;
-            self.links.open_gate();
+            self.open_gate(driver);
         }
+    }
+
+    /// Ends the replication to a replica that will never activate. Returns whether that completes a release.
+    pub(super) fn open_gate(&mut self, driver: &mut impl Driver) -> bool {
+        self.stop_replicator(driver);
+        self.replication.failure = None;
+        self.links.open_gate();
+        self.finish_release(driver)
     }
 
     /// Sends the output that the replica's acknowledgements release.
     pub(super) fn read_acknowledgements(&mut self, driver: &mut impl Driver) {
-        let Self { replication, context, read_buffer, channel: Some(channel), .. } = self else {
+        let Self { replication, context, read_buffer, replica_channel: Some(channel), .. } = self
+        else {
             return;
         };
         let Some(replicator) = &mut replication.replicator else { return };
@@ -143,6 +157,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
             Ok(Some(sequence)) => {
                 self.links.release_output(sequence);
                 self.write_links();
+            }
+            Err(error @ TransferError::ReplicaReleased) => {
+                if !self.open_gate(driver) {
+                    self.replication.failure = Some(error.to_string());
+                }
             }
             Err(error) => self.fail_replication(error, driver),
         }
@@ -159,7 +178,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let (now, is_gated) = (self.context.now, self.is_gated());
         let Replication { replicator, failure, next_request_time, epoch, .. } =
             &mut self.replication;
-        let silence = replicator.as_ref().and_then(|it| it.monitor.describe_failure(&self.context));
+        let silence = replicator.as_ref().and_then(|it| it.describe_failure(&self.context));
         if failure.is_none() && silence.is_none() {
             *next_request_time = None;
         } else if *next_request_time <= Some(now) {
@@ -171,7 +190,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
         self.advance_replica_query(driver);
 
-        if !self.is_blocked() && !self.is_checkpoint_pending() {
+        let has_checkpoint =
+            self.replication.replicator.as_ref().is_some_and(Replicator::has_checkpoint);
+        let is_withholding =
+            is_gated && (!has_checkpoint || self.context.holder.is_paused_for_move());
+        if !self.is_blocked() && !self.is_checkpoint_pending() && !is_withholding {
             self.replication.keepalive_time = None;
         } else if *self.replication.keepalive_time.get_or_insert(now) + KEEPALIVE_INTERVAL <= now {
             self.replication.keepalive_time = Some(now);
@@ -181,9 +204,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     pub(super) fn next_replication_deadline(&self) -> Option<Instant> {
         let Replication { replicator, next_request_time, keepalive_time, .. } = &self.replication;
-        let channel = replicator.as_ref().zip(self.channel.as_ref());
-        let deadline =
-            channel.map(|(it, channel)| it.next_deadline(&channel.socket, &self.context));
+        let deadline = self.replica_channel.as_ref().and_then(|channel| match replicator {
+            Some(replicator) => Some(replicator.next_deadline(&channel.socket, &self.context)),
+            None => channel.socket.is_readable().then_some(self.context.now),
+        });
         let keepalive_time = keepalive_time.map(|time| time + KEEPALIVE_INTERVAL);
         [deadline, *next_request_time, keepalive_time, self.get_query_deadline()]
             .into_iter()
@@ -191,7 +215,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             .min()
     }
 
-    /// Returns whether a move or readdress must wait, because a replica could still be promoted.
+    /// Returns whether a replica could still be promoted.
     pub(super) fn has_replica(&self) -> bool {
         self.is_gated() || self.replication.replicator.is_some()
     }
@@ -204,16 +228,47 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let Some(replica) = self.replication.next_replica.take_if(|_| can_start) else {
             return Ok(());
         };
+        self.replication.epoch = replica.epoch;
+        self.replica_channel = Some(Channel::new(driver.connect_replica(&replica)?));
+        self.create_replicator(replica, driver)
+    }
+
+    /// Starts the replication of an activated target to the replica that has its checkpoint.
+    pub(super) fn continue_replication(&mut self, replica: Placement, driver: &mut impl Driver) {
+        self.replication.next_replica.take_if(|next| next.epoch <= replica.epoch);
+        let result = self.create_replicator(replica, driver);
+        result.unwrap_or_else(|error| self.fail_replication(error, driver));
+        if self.replication.dropped_epoch >= replica.epoch {
+            self.open_gate(driver);
+        }
+    }
+
+    fn create_replicator(&mut self, replica: Placement, driver: &mut impl Driver) -> Result {
         (self.replication.epoch, self.replication.is_in_sync) = (replica.epoch, false);
         self.replication.was_queried = false;
-        self.channel = Some(Channel::new(driver.connect_target(&replica)?));
-        self.replication.replicator =
-            Some(Replicator::start(replica, &mut self.service, &mut self.context, driver)?);
+        self.replica_channel.as_ref().ok_or(io::Error::from(io::ErrorKind::NotConnected))?;
+        let is_gated = self.is_gated();
+        self.replication.replicator = Some(Replicator::start(
+            replica,
+            is_gated,
+            &mut self.service,
+            &mut self.context,
+            driver,
+        )?);
+        self.report_move_protection(driver);
         Ok(())
     }
 
     fn advance_replicator(&mut self, driver: &mut impl Driver<Socket = K>) -> Result {
-        let Self { replication, service, context, tasks, links, channel: Some(channel), .. } = self
+        let Self {
+            replication,
+            service,
+            context,
+            tasks,
+            links,
+            replica_channel: Some(channel),
+            ..
+        } = self
         else {
             return Ok(());
         };
@@ -256,11 +311,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
         Ok(())
     }
 
-    /// Leaves the gate as it is: only control's view opens it.
-    fn fail_replication(&mut self, error: TransferError, driver: &mut impl Driver) {
+    /// Leaves the gate as it is, because the replica may still be promoted.
+    pub(super) fn fail_replication(&mut self, error: TransferError, driver: &mut impl Driver) {
         self.replication.failure = Some(error.to_string());
         self.repeat_request_after_failure();
-        self.channel = None;
+        self.replica_channel = None;
         driver.stop_probes();
         self.replication.replicator = None;
         Replicator::stop(&mut self.service, &mut self.context);

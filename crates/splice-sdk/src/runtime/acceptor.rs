@@ -12,7 +12,7 @@ use mio::{Interest, Registry, event::Event, net::TcpListener};
 use rustls::ServerConfig;
 use splice_identity::{Credentials, Identity};
 use splice_io::{Stream, socket::configure_link};
-use splice_proto::{id::Epoch, route::Placement};
+use splice_proto::route::Placement;
 
 use super::{RunError, token::EventSource};
 
@@ -22,7 +22,7 @@ const MAX_HANDSHAKE_COUNT: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Acceptor {
-    listeners: BTreeMap<Epoch, (TcpListener, Arc<ServerConfig>)>,
+    listeners: BTreeMap<SocketAddr, (TcpListener, Arc<ServerConfig>)>,
     /// Streams with their deadlines. Keys rise with time.
     handshakes: BTreeMap<u64, (Stream, Instant)>,
     last_key: u64,
@@ -45,12 +45,12 @@ impl Acceptor {
     ) -> io::Result<()> {
         registry.register(&mut listener, EventSource::Listener.into(), Interest::READABLE)?;
         let config = credentials.build_link_server_config(placement);
-        self.listeners.insert(placement.epoch, (listener, config));
+        self.listeners.insert(placement.private_address, (listener, config));
         Ok(())
     }
 
-    pub(super) fn remove_listener(&mut self, epoch: Epoch) {
-        self.listeners.remove(&epoch);
+    pub(super) fn remove_listener(&mut self, address: SocketAddr) {
+        self.listeners.remove(&address);
     }
 
     pub(super) fn accept_connections(&mut self, registry: &Registry, now: Instant) {

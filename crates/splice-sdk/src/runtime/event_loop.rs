@@ -139,6 +139,7 @@ impl EventLoop {
         let socket = match event.token().into() {
             EventSource::Link(link) => instance.link_socket_mut(link),
             EventSource::Channel => instance.channel_socket_mut(),
+            EventSource::ReplicaChannel => instance.replica_socket_mut(),
             EventSource::Service(key) => return instance.handle_service_io(key),
             EventSource::Handshake(key) => return self.acceptor.handle_event(key, event),
             EventSource::Listener => {
@@ -152,6 +153,20 @@ impl EventLoop {
         if let Some(socket) = socket {
             socket.stream.handle_event(event);
         }
+    }
+
+    fn connect_instance(
+        &mut self,
+        target: &Placement,
+        source: EventSource,
+    ) -> io::Result<TlsSocket> {
+        let socket = TcpStream::connect(target.private_address)?;
+        configure_link(&socket)?;
+        let config = self.control.credentials.build_link_client_config(target.instance_id);
+        let server_name = target.server_name().try_into().map_err(io::Error::other)?;
+        let mut stream = Stream::connect_tls(socket, config, server_name)?;
+        self.poll.registry().register(&mut stream, source.into(), SOCKET_INTEREST)?;
+        Ok(TlsSocket { stream, is_established: false })
     }
 
     fn admit_peer(&mut self, instance: &mut Instance<impl Service, TlsSocket>) -> io::Result<()> {
@@ -203,20 +218,19 @@ impl Driver for EventLoop {
     }
 
     fn unbind_address(&mut self, placement: &Placement) {
-        self.acceptor.remove_listener(placement.epoch);
+        self.acceptor.remove_listener(placement.private_address);
     }
 
     fn connect_target(&mut self, target: &Placement) -> io::Result<TlsSocket> {
-        let socket = TcpStream::connect(target.private_address)?;
-        configure_link(&socket)?;
-        let config = self.control.credentials.build_link_client_config(target.instance_id);
-        let server_name = target.server_name().try_into().map_err(io::Error::other)?;
-        let mut stream = Stream::connect_tls(socket, config, server_name)?;
-        self.poll.registry().register(&mut stream, EventSource::Channel.into(), SOCKET_INTEREST)?;
-        Ok(TlsSocket { stream, is_established: false })
+        self.connect_instance(target, EventSource::Channel)
+    }
+
+    fn connect_replica(&mut self, replica: &Placement) -> io::Result<TlsSocket> {
+        self.connect_instance(replica, EventSource::ReplicaChannel)
     }
 
     fn start_probes(&mut self, path: &ProbePath, responder: ProbeResponder) -> io::Result<()> {
+        self.stop_probes();
         self.probes = Some(Probes::start(path, responder, self.poll.registry())?);
         Ok(())
     }

@@ -14,6 +14,7 @@ pub(crate) enum EventSource {
     Listener,
     Waker,
     Probes,
+    ReplicaChannel,
 }
 
 impl From<EventSource> for Token {
@@ -26,6 +27,7 @@ impl From<EventSource> for Token {
             EventSource::Listener => (4, 0),
             EventSource::Waker => (5, 0),
             EventSource::Probes => (6, 0),
+            EventSource::ReplicaChannel => (7, 0),
         };
         Self((number as usize) << KIND_BITS | kind)
     }
@@ -41,6 +43,7 @@ impl From<Token> for EventSource {
             3 => Self::Handshake(number),
             4 => Self::Listener,
             6 => Self::Probes,
+            7 => Self::ReplicaChannel,
             _ => Self::Waker,
         }
     }

@@ -37,10 +37,10 @@ impl<S: Service> Harness<S> {
         let placement = create_placement(self.context.holder.placement().epoch.0 + 1);
         let mut replica = TestReplica { placement, store: CheckpointStore::default() };
         let epoch_bytes = placement.epoch.0.to_le_bytes();
-        self.context.record_writer = RecordWriter::default();
-        self.context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch_bytes);
+        self.context.replica_writer = RecordWriter::default();
+        self.context.replica_writer.push(Kind::Hello, FORMAT_VERSION, &epoch_bytes);
         let keys = self.service.list_parts();
-        self.context.part_copier = Some(PartCopier::new(keys, Duration::ZERO, 0));
+        self.context.replica_copier = Some(PartCopier::new(keys, Duration::ZERO, 0));
         self.send_checkpoint(&mut replica);
         replica
     }
@@ -48,13 +48,13 @@ impl<S: Service> Harness<S> {
     /// Sends what has changed, and returns its size in bytes.
     pub(crate) fn send_checkpoint(&mut self, replica: &mut TestReplica) -> usize {
         let Self { service, context, .. } = self;
-        let copier = context.part_copier.as_mut().expect("the replica has started");
-        let writer = &mut context.record_writer;
+        let copier = context.replica_copier.as_mut().expect("the replica has started");
+        let writer = &mut context.replica_writer;
         while copier.copy_next_part(service, writer).expect("snapshot_part failed") {}
         writer.push(Kind::Snapshot, 0, &service.snapshot().expect("snapshot failed"));
         write_own_changes(&replica.placement, context).expect("the SDK's state has an encoding");
-        context.record_writer.push(Kind::Commit, 1, &[]);
-        let writer = std::mem::take(&mut context.record_writer);
+        context.replica_writer.push(Kind::Commit, 1, &[]);
+        let writer = std::mem::take(&mut context.replica_writer);
         replica
             .read_records(writer.peek_output(), context.now)
             .expect("the replica refused a record");

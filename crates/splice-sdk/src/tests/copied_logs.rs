@@ -64,7 +64,7 @@ fn measure_transfer(synced_key: u64) -> (usize, usize) {
     route.pending =
         Some(Grant { move_id: MoveId(1), target, force: false, cancel_requested: false });
     context.holder.handle_route(route);
-    let mut source = Source::start(epoch, false, service, context).unwrap();
+    let mut source = Source::start(epoch, false, None, service, context).unwrap();
     let (mut channel, mut log_bytes) = (Channel::new(RecordingSocket::default()), 0);
     while context.holder.handover_step(epoch) == Some(HandoverStep::Prepared) {
         source.copy_ahead(&mut channel, service, context).unwrap();

@@ -45,6 +45,12 @@ pub(crate) enum TransferError {
     HoldTimeout(Duration),
     #[error("the replica answered no probe; allow UDP between the private addresses of hosts")]
     NoProbeAnswer,
+    #[error("the replica has discarded its checkpoint")]
+    ReplicaReleased,
+    #[error(
+        "the service's hooks allow no checkpoint during a move; see Options::checkpoints_during_moves"
+    )]
+    MoveHooks,
     #[error("no checkpoint was complete at the promotion")]
     NoCheckpoint,
 }

@@ -11,6 +11,7 @@ mod monitor;
 pub(crate) mod parts;
 mod queue_probe;
 pub(crate) mod record;
+mod relay;
 pub(crate) mod replica;
 pub(crate) mod replicator;
 mod rounds;

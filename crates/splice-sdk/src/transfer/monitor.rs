@@ -119,7 +119,7 @@ impl ReplicaMonitor {
             self.path_state = PathState::Verified;
             if self.is_probing() {
                 context.peak_delay.record_delay(self.detector.delay(), now);
-                if self.unacknowledged_bytes > 0 || context.record_writer.backlog_bytes() > 0 {
+                if self.unacknowledged_bytes > 0 || context.replica_writer.backlog_bytes() > 0 {
                     self.stall_duration += self.get_margin() + self.detector.delay();
                 }
                 self.detector = FailureDetector::new(answer_time + self.get_margin());

@@ -44,8 +44,10 @@ pub(crate) enum Kind {
     Staged,
     /// The payload is the reason why the target cannot take the service.
     Failed,
+    /// To a replica, the key is the target's epoch. From a replica, it means that it will never activate.
     Release,
-    /// The key is the number of streams, for which the target may prepare memory.
+    /// The key is the number of streams, for which the target may prepare memory. The payload, if
+    /// any, is the placement of the target's replica.
     SizeHint,
     /// Entries of the stream table, ahead of the pause.
     SteadyStreams,
@@ -65,6 +67,8 @@ pub(crate) enum Kind {
     ProbePath,
     /// Frames that a gateway has not acknowledged, ahead of the pause. See [`ACCEPTS_LOGS`].
     Logs,
+    /// For a replica: the records of a move follow, until `Hello`. The payload is its target's placement.
+    Relay,
 }
 
 /// The kind, key and payload of a record.

@@ -8,7 +8,8 @@ use std::{
 };
 
 use splice_proto::{
-    holder::TunnelCopies, id::Epoch, tunnel::CheckpointError, version::check_checkpoint_version,
+    holder::TunnelCopies, id::Epoch, route::Placement, tunnel::CheckpointError,
+    version::check_checkpoint_version,
 };
 
 use super::{
@@ -16,6 +17,7 @@ use super::{
     delay::PeakDelay,
     detector::{FailureDetector, ProbePath, REQUEST_INTERVAL},
     record::{FORMAT_VERSION, Kind, OwnedRecord, Record, RecordWriter},
+    relay::RelayedMove,
     snapshot_change::apply_change,
 };
 use crate::{
@@ -46,6 +48,12 @@ pub(crate) struct CheckpointStore {
     has_hello: bool,
     /// `None` until the first checkpoint is complete.
     sequence: Option<u64>,
+    /// The move to the holder, until the holder's first checkpoint is complete.
+    relayed_move: Option<RelayedMove>,
+    /// The holder has released the service to a target, so this replica must never activate.
+    is_released: bool,
+    /// The epoch of that target, until it is reported.
+    unreported_release: Option<Epoch>,
     uncommitted_records: Vec<OwnedRecord>,
     tunnels: TunnelCopies<u64>,
     streams: StreamCopies,
@@ -71,7 +79,26 @@ impl Replica {
 
     /// Returns whether no holder has sent a record yet.
     pub(crate) fn is_empty(&self) -> bool {
-        !self.store.has_hello
+        !self.store.has_hello && self.store.relayed_move.is_none()
+    }
+
+    pub(crate) fn is_released(&self) -> bool {
+        self.store.is_released
+    }
+
+    pub(crate) fn take_unreported_release(&mut self) -> Option<Epoch> {
+        self.store.unreported_release.take()
+    }
+
+    /// Returns the target of the move whose checkpoint is the last one.
+    pub(crate) fn get_relayed_target(&self) -> Option<Placement> {
+        self.store.relayed_move.as_ref().map(|relayed| relayed.target)
+    }
+
+    /// Tells the holder that it need not wait for control to drop this replica.
+    pub(crate) fn announce_exit(mut self, channel: &mut Channel<impl Socket>) {
+        self.store.answers.push(Kind::Release, 0, &[]);
+        let _ = channel.write_records(&mut self.store.answers);
     }
 
     pub(crate) fn has_requested_promotion(&self) -> bool {
@@ -83,7 +110,7 @@ impl Replica {
     }
 
     pub(crate) fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        self.store.sequence?;
+        self.store.has_checkpoint().then_some(())?;
         let deadline = self.detector.next_deadline(self.get_timeout(now));
         Some(self.idle_probe_time.map_or(deadline, |time| time.min(deadline)))
     }
@@ -98,7 +125,7 @@ impl Replica {
         now: Instant,
     ) -> Result {
         // A holder that receives nothing can still send, so only an answer ends the probing.
-        let is_probing = self.store.sequence.is_some() && self.idle_probe_time.is_none();
+        let is_probing = self.store.has_checkpoint() && self.idle_probe_time.is_none();
         channel.has_progressed = false;
         if channel.socket.is_readable() {
             channel.read_records(buffer, |record| self.store.handle_record(record, epoch, now))?;
@@ -125,7 +152,7 @@ impl Replica {
         driver: &mut impl Driver,
         now: Instant,
     ) -> bool {
-        if self.store.sequence.is_none() {
+        if !self.store.has_checkpoint() {
             return false;
         }
         if let Some(answer_time) = driver.take_probe_answer()
@@ -178,6 +205,12 @@ impl Replica {
 }
 
 impl CheckpointStore {
+    fn has_checkpoint(&self) -> bool {
+        !self.is_released
+            && (self.sequence.is_some()
+                || self.relayed_move.as_ref().is_some_and(|it| it.is_complete))
+    }
+
     pub(crate) fn handle_record(&mut self, record: Record, epoch: Epoch, now: Instant) -> Result {
         let Record { kind, key, payload } = record;
         match (kind, self.has_hello) {
@@ -187,12 +220,20 @@ impl CheckpointStore {
             }
             (Kind::Hello, false) => return Err(CheckpointError::WrongTarget.into()),
             (Kind::Sync, true) => self.answers.push(Kind::Synced, 0, &[]),
-            (Kind::ProbePath, true) => self.probe_path = Some(postcard::from_bytes(payload)?),
+            (Kind::Relay, false) if self.relayed_move.is_none() => {
+                check_checkpoint_version(key)?;
+                self.relayed_move = Some(RelayedMove::new(postcard::from_bytes(payload)?));
+            }
+            (Kind::Release, true) => {
+                (self.is_released, self.unreported_release) = (true, Some(Epoch(key)));
+                self.answers.push(Kind::Release, 0, &[]);
+            }
+            (Kind::ProbePath, _) => self.probe_path = Some(postcard::from_bytes(payload)?),
             (Kind::Commit, true) => {
                 for record in mem::take(&mut self.uncommitted_records) {
                     self.apply_record(record, now)?;
                 }
-                self.sequence = Some(key);
+                (self.sequence, self.relayed_move) = (Some(key), None);
                 self.holder_delay.record_encoded_delay(payload, now);
                 self.queue_acknowledgement(now);
             }
@@ -201,7 +242,11 @@ impl CheckpointStore {
                 self.apply_record((kind, key, payload.to_vec()), now)?;
             }
             (_, true) => self.uncommitted_records.push((kind, key, payload.to_vec())),
-            (_, false) => return Err(TransferError::UnexpectedRecord(kind)),
+            (_, false) => {
+                let relayed =
+                    self.relayed_move.as_mut().ok_or(TransferError::UnexpectedRecord(kind))?;
+                relayed.store_record(record, &mut self.answers)?;
+            }
         }
         Ok(())
     }
@@ -212,7 +257,13 @@ impl CheckpointStore {
         epoch: Epoch,
         now: Instant,
     ) -> Result<VecDeque<OwnedRecord>> {
-        self.sequence.ok_or(TransferError::NoCheckpoint)?;
+        if !self.has_checkpoint() {
+            return Err(TransferError::NoCheckpoint);
+        }
+        if let Some(relayed) = self.relayed_move.take() {
+            (self.has_hello, self.sequence) = (true, Some(0));
+            return Ok(relayed.into_records());
+        }
         let mut records =
             VecDeque::from([(Kind::Hello, FORMAT_VERSION, epoch.0.to_le_bytes().into())]);
         records.extend(

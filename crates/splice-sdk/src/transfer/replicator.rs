@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splice_proto::route::Placement;
+use splice_proto::{id::Epoch, route::Placement};
 
 use super::{
     Channel, Result, TransferError,
@@ -36,6 +36,8 @@ const MAX_GAP: Duration = Duration::from_millis(500);
 const LAZY_INTERVAL: Duration = Duration::from_millis(100);
 /// The holder delivers no events once it has waited this long for an acknowledgement.
 const BLOCK_DELAY: Duration = Duration::from_millis(50);
+/// The target of a move gives up its replica if clients have waited this long for the first checkpoint.
+const GATED_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An error from any method means that the replica must be dropped.
 pub(crate) struct Replicator {
@@ -46,6 +48,8 @@ pub(crate) struct Replicator {
     pub(crate) monitor: ReplicaMonitor,
     /// `None` until the first checkpoint.
     checkpoint_time: Option<Instant>,
+    /// Set until the first checkpoint, if the gate is closed from the start.
+    copy_deadline: Option<Instant>,
     interval: Duration,
     /// The shortest one counts, so that a preemption does not lengthen the interval.
     snapshot_durations: [Duration; 4],
@@ -73,14 +77,16 @@ enum Step {
 impl Replicator {
     pub(crate) fn start(
         replica: Placement,
+        is_gated: bool,
         service: &mut impl Service,
         context: &mut Context,
         driver: &mut impl Driver,
     ) -> Result<Self> {
         let keys = read_service_state(|| Ok(service.list_parts()))?;
-        context.record_writer.push(Kind::Hello, FORMAT_VERSION, &replica.epoch.0.to_le_bytes());
+        context.replica_writer.push(Kind::Hello, FORMAT_VERSION, &replica.epoch.0.to_le_bytes());
         start_probes(&replica, context, driver)?;
-        context.part_copier = Some(PartCopier::new(keys, context.options.copy_ahead_duration, 0));
+        let duration = if is_gated { Duration::ZERO } else { context.options.copy_ahead_duration };
+        context.replica_copier = Some(PartCopier::new(keys, duration, 0));
         let replicator = Self {
             replica,
             step: Step::AwaitingService,
@@ -88,6 +94,7 @@ impl Replicator {
             acknowledgement_time: context.now,
             monitor: ReplicaMonitor::new(context.now),
             checkpoint_time: None,
+            copy_deadline: is_gated.then(|| context.read_clock() + GATED_COPY_TIMEOUT),
             interval: MIN_INTERVAL,
             snapshot_durations: [Duration::ZERO; 4],
             snapshot: None,
@@ -103,6 +110,39 @@ impl Replicator {
         self.interval
     }
 
+    /// Returns why the replica must be dropped, if it must. It may still recover.
+    pub(crate) fn describe_failure(&self, context: &Context) -> Option<String> {
+        let is_late = self.copy_deadline.is_some_and(|deadline| deadline <= context.now);
+        (is_late.then(|| format!("the copy after a move took more than {GATED_COPY_TIMEOUT:?}")))
+            .or_else(|| self.monitor.describe_failure(context))
+    }
+
+    pub(crate) fn has_checkpoint(&self) -> bool {
+        self.checkpoint_time.is_some()
+    }
+
+    /// Tells the replica that the service is released to `epoch`. Its answer ends the replication with
+    /// [`TransferError::ReplicaReleased`].
+    pub(crate) fn send_release(&mut self, epoch: Epoch, context: &mut Context) {
+        context.replica_writer.push(Kind::Release, epoch.0, &[]);
+        let send_time = context.read_clock();
+        self.unacknowledged.push_back(SentCheckpoint {
+            sequence: u64::MAX,
+            send_time,
+            byte_count: 1,
+        });
+        self.monitor.handle_checkpoint(self.count_unacknowledged_bytes(), send_time);
+    }
+
+    /// Moves the holder's end of the probes to its new address.
+    pub(crate) fn handle_readdress(
+        &self,
+        context: &mut Context,
+        driver: &mut impl Driver,
+    ) -> Result {
+        start_probes(&self.replica, context, driver)
+    }
+
     pub(crate) fn is_quiescing(&self) -> bool {
         matches!(self.step, Step::Quiescing { .. })
     }
@@ -115,7 +155,10 @@ impl Replicator {
 
     /// Returns when the next checkpoint is due, if it waits only for time to pass.
     pub(crate) fn get_due_time(&self, context: &Context) -> Option<Instant> {
-        if self.step != Step::Running || context.record_writer.backlog_bytes() > 0 {
+        if self.step != Step::Running
+            || context.replica_writer.backlog_bytes() > 0
+            || context.holder.is_paused_for_move()
+        {
             return None;
         }
         let Some(checkpoint_time) = self.checkpoint_time else { return Some(context.now) };
@@ -126,11 +169,12 @@ impl Replicator {
     }
 
     pub(crate) fn next_deadline(&self, socket: &impl Socket, context: &Context) -> Instant {
-        if socket.is_readable() || socket.is_writable() && context.record_writer.backlog_bytes() > 0
+        if socket.is_readable()
+            || socket.is_writable() && context.replica_writer.backlog_bytes() > 0
         {
             return context.now;
         }
-        let step_deadline = match (self.step, &context.part_copier) {
+        let step_deadline = match (self.step, &context.replica_copier) {
             (Step::CopyingParts, Some(copier)) if socket.is_writable() => {
                 copier.next_slice_time(context.now)
             }
@@ -139,8 +183,11 @@ impl Replicator {
             }
             _ => self.get_due_time(context),
         };
-        let probe_deadline = self.monitor.next_deadline(context);
-        step_deadline.map_or(probe_deadline, |deadline| deadline.min(probe_deadline))
+        let copy_deadline = self.copy_deadline.filter(|deadline| *deadline > context.now);
+        step_deadline
+            .into_iter()
+            .chain(copy_deadline)
+            .fold(self.monitor.next_deadline(context), Instant::min)
     }
 
     /// Reads the replica's answers, and returns the newest checkpoint that they acknowledge.
@@ -152,7 +199,7 @@ impl Replicator {
     ) -> Result<Option<u64>> {
         let (now, mut committed_sequence) = (context.now, None);
         channel.read_records(buffer, |record| {
-            match (record.kind, &mut context.part_copier) {
+            match (record.kind, &mut context.replica_copier) {
                 (Kind::Committed, _) => {
                     context.peak_delay.record_encoded_delay(record.payload, now);
                     while let Some(SentCheckpoint { sequence, .. }) =
@@ -162,6 +209,7 @@ impl Replicator {
                     }
                 }
                 (Kind::Synced, Some(copier)) => copier.handle_synced(now),
+                (Kind::Release, _) => return Err(TransferError::ReplicaReleased),
                 (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),
             }
             let (has_committed, byte_count) =
@@ -184,16 +232,16 @@ impl Replicator {
         {
             self.step = Step::CopyingParts;
         }
-        channel.write_records(&mut context.record_writer)?;
-        if self.step == Step::CopyingParts && context.record_writer.backlog_bytes() == 0 {
+        channel.write_records(&mut context.replica_writer)?;
+        if self.step == Step::CopyingParts && context.replica_writer.backlog_bytes() == 0 {
             let read_clock = context.get_clock();
-            match context.part_copier.as_mut().filter(|copier| !copier.is_ready()) {
+            match context.replica_copier.as_mut().filter(|copier| !copier.is_ready()) {
                 Some(copier) => {
-                    copier.copy_slice(service, &mut context.record_writer, read_clock)?
+                    copier.copy_slice(service, &mut context.replica_writer, read_clock)?
                 }
                 None => self.step = Step::Running,
             }
-            channel.write_records(&mut context.record_writer)?;
+            channel.write_records(&mut context.replica_writer)?;
         }
         let Some(due_time) = self.get_due_time(context) else { return Ok(self.is_quiescing()) };
         let now = context.read_clock();
@@ -214,7 +262,7 @@ impl Replicator {
         context: &mut Context,
     ) -> Result<bool> {
         let (mut start_time, mut snapshot_bytes) = (context.read_clock(), 0);
-        let start_offset = channel.written_bytes + context.record_writer.backlog_bytes() as u64;
+        let start_offset = channel.written_bytes + context.replica_writer.backlog_bytes() as u64;
         if let Step::Quiescing { pause_time } = self.step {
             if context.move_holds.is_pause_waiting {
                 let timeout = context.options.freeze_timeout;
@@ -233,12 +281,12 @@ impl Replicator {
             self.snapshot_durations.rotate_right(1);
             self.snapshot_durations[0] = context.read_clock() - pause_time;
             let previous = self.snapshot.as_deref().unwrap_or_default();
-            snapshot_bytes = write_change(previous, &snapshot, &mut context.record_writer);
+            snapshot_bytes = write_change(previous, &snapshot, &mut context.replica_writer);
             self.snapshot = Some(snapshot);
-            if let Some(copier) = &mut context.part_copier {
-                while copier.copy_next_part(service, &mut context.record_writer)? {
-                    if context.record_writer.backlog_bytes() >= SLICE_BYTES {
-                        channel.write_records(&mut context.record_writer)?;
+            if let Some(copier) = &mut context.replica_copier {
+                while copier.copy_next_part(service, &mut context.replica_writer)? {
+                    if context.replica_writer.backlog_bytes() >= SLICE_BYTES {
+                        channel.write_records(&mut context.replica_writer)?;
                     }
                 }
             }
@@ -249,18 +297,18 @@ impl Replicator {
             return Err(TransferError::Finished);
         }
         let state_bytes = snapshot_bytes + write_own_changes(&self.replica, context)?;
-        context.record_writer.push(
+        context.replica_writer.push(
             Kind::Commit,
             sequence,
             &context.peak_delay.encode_delay(context.now),
         );
-        channel.write_records(&mut context.record_writer)?;
+        channel.write_records(&mut context.replica_writer)?;
 
         let snapshot_duration = self.snapshot_durations.into_iter().min().unwrap_or_default();
         self.interval = compute_interval(snapshot_duration, state_bytes);
-        self.checkpoint_time = Some(start_time);
+        (self.checkpoint_time, self.copy_deadline) = (Some(start_time), None);
         let now = context.read_clock();
-        let end_offset = channel.written_bytes + context.record_writer.backlog_bytes() as u64;
+        let end_offset = channel.written_bytes + context.replica_writer.backlog_bytes() as u64;
         let byte_count = end_offset - start_offset;
         self.unacknowledged.push_back(SentCheckpoint { sequence, send_time: now, byte_count });
         self.monitor.handle_checkpoint(self.count_unacknowledged_bytes(), now);
@@ -273,8 +321,10 @@ impl Replicator {
 
     /// Undoes a `poll_freeze` that ran for a checkpoint. That checkpoint does not cover its output.
     pub(crate) fn resume_service(service: &mut impl Service, context: &mut Context) {
-        if mem::take(&mut context.is_frozen_for_checkpoint) {
+        if context.is_frozen_for_checkpoint {
             service.handle_abort(context);
+            (context.is_frozen_for_checkpoint, context.hooks.is_aborted_by_checkpoints) =
+                (false, true);
         }
     }
 
@@ -282,9 +332,9 @@ impl Replicator {
     pub(crate) fn stop(service: &mut impl Service, context: &mut Context) {
         context.stop_tracking();
         context.move_holds.is_pause_waiting = false;
-        context.record_writer = RecordWriter::default();
+        context.replica_writer = RecordWriter::default();
         Self::resume_service(service, context);
-        if mem::take(&mut context.part_copier).is_some() {
+        if mem::take(&mut context.replica_copier).is_some() {
             service.handle_replication(context, false);
         }
     }
@@ -297,14 +347,18 @@ fn compute_interval(snapshot_duration: Duration, state_bytes: usize) -> Duration
 }
 
 /// Opens the holder's end of the probes' path, and sends the other end to `replica`.
-fn start_probes(replica: &Placement, context: &mut Context, driver: &mut impl Driver) -> Result {
+pub(crate) fn start_probes(
+    replica: &Placement,
+    context: &mut Context,
+    driver: &mut impl Driver,
+) -> Result {
     let (holder_address, mut key) = (context.holder.placement().private_address, [0; 32]);
     aws_lc_rs::rand::fill(&mut key).map_err(io::Error::other)?;
     let build_path = |local_address, peer_address| ProbePath { local_address, peer_address, key };
     let own_path = build_path(holder_address, replica.private_address);
     driver.start_probes(&own_path, ProbeResponder::Thread)?;
     let path = postcard::to_vec(&build_path(replica.private_address, holder_address))?;
-    context.record_writer.push(Kind::ProbePath, 0, &path);
+    context.replica_writer.push(Kind::ProbePath, 0, &path);
     Ok(())
 }
 
@@ -312,9 +366,9 @@ fn start_probes(replica: &Placement, context: &mut Context, driver: &mut impl Dr
 pub(crate) fn write_own_changes(replica: &Placement, context: &mut Context) -> Result<usize> {
     let mut tunnels = Vec::with_capacity(4096);
     context.holder.write_changes(replica, &mut tunnels);
-    context.record_writer.push(Kind::TunnelChanges, 0, &tunnels);
+    context.replica_writer.push(Kind::TunnelChanges, 0, &tunnels);
     let streams = context.encode_stream_changes()?;
-    context.record_writer.push(Kind::StreamChanges, 0, &streams);
+    context.replica_writer.push(Kind::StreamChanges, 0, &streams);
     Ok(streams.len())
 }
 

@@ -9,6 +9,7 @@ use splice_proto::{
     frame::AbortReason,
     holder::{FORCED_RETRY_FREEZE_TIMEOUT, HandoverStep},
     id::Epoch,
+    route::Placement,
 };
 
 use super::{
@@ -48,6 +49,7 @@ impl Source {
     pub(crate) fn start(
         epoch: Epoch,
         is_forced: bool,
+        next_replica: Option<Placement>,
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result<Self> {
@@ -59,7 +61,8 @@ impl Source {
             context.options.copy_ahead_duration
         };
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch.0.to_le_bytes());
-        context.record_writer.push(Kind::SizeHint, uncopied_ids.len() as u64, &[]);
+        let payload = next_replica.as_ref().map(postcard::to_vec).transpose()?.unwrap_or_default();
+        context.record_writer.push(Kind::SizeHint, uncopied_ids.len() as u64, &payload);
         context.part_copier = Some(PartCopier::new(keys, duration, uncopied_ids.len()));
         context.resumption = Some(Resumption::Abort(epoch));
         service.handle_prepare(context);

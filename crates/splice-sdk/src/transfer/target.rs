@@ -11,11 +11,17 @@ use super::{
     parts::SLICE_BYTES,
     queue_probe::PROBE_KEY,
     record::{ACCEPTS_LOGS, Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
+    relay::Relay,
 };
 use crate::{Activation, Context, MoveRefusal, Service, context::Resumption, instance::Socket};
 
+/// The target reads no further records while this much waits to be relayed.
+const MAX_RELAY_BACKLOG_BYTES: usize = 1 << 20;
+
 #[derive(Default)]
 pub(crate) struct Target {
+    /// `Some` if the source has named a replica for this target.
+    pub(crate) relay: Option<Relay>,
     step: Step,
     base_snapshot: Vec<u8>,
     /// `Synced` is due once the service has applied the parts so far.
@@ -68,8 +74,24 @@ impl Target {
         self.step == Step::Staged
     }
 
-    pub(crate) fn has_work(&self, socket: &impl Socket) -> bool {
-        !self.is_service_busy && socket.is_readable()
+    pub(crate) fn has_work(&self, socket: &impl Socket, context: &Context) -> bool {
+        self.can_read(context) && socket.is_readable()
+    }
+
+    /// Writes the answers, once the replica has stored the records that they confirm.
+    pub(crate) fn write_answers(
+        &self,
+        channel: &mut Channel<impl Socket>,
+        context: &mut Context,
+    ) -> Result {
+        if self.step != Step::Failed && self.relay.as_ref().is_some_and(|it| !it.is_answered()) {
+            return Ok(());
+        }
+        channel.write_records(&mut context.record_writer)
+    }
+
+    fn can_read(&self, context: &Context) -> bool {
+        !self.is_service_busy && context.replica_writer.backlog_bytes() < MAX_RELAY_BACKLOG_BYTES
     }
 
     /// Applies one read's records, unless the service is still busy with earlier ones, and answers.
@@ -80,14 +102,14 @@ impl Target {
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result {
-        if !self.is_service_busy {
+        if self.can_read(context) {
             let result =
                 channel.read_records(buffer, |record| self.apply_record(record, service, context));
             self.check_result(result, context)?;
         }
         let result = self.poll_service(service, context);
         self.check_result(result, context)?;
-        channel.write_records(&mut context.record_writer)
+        self.write_answers(channel, context)
     }
 
     /// Answers `Synced` or `Staged` once the service has applied what it was given.
@@ -147,11 +169,14 @@ impl Target {
 
     pub(crate) fn apply_record(
         &mut self,
-        Record { kind, key, payload }: Record<'_>,
+        record @ Record { kind, key, payload }: Record<'_>,
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result {
-        let epoch = context.holder.placement().epoch;
+        if let Some(relay) = self.relay.as_mut().filter(|_| self.step != Step::Failed) {
+            relay.forward_record(&record, &mut context.replica_writer);
+        }
+        let epoch = context.holder.get_checkpoint_epoch();
         let (start_time, previous_step) = (context.read_clock(), self.step);
         match (kind, self.step) {
             (_, Step::Failed) | (Kind::Padding, _) => {}
@@ -172,7 +197,12 @@ impl Target {
                 self.base_snapshot.extend_from_slice(payload);
             }
             (Kind::SizeHint, Step::AwaitingTunnels) => {
-                self.expected_stream_count = Some(key as usize)
+                self.expected_stream_count = Some(key as usize);
+                if !payload.is_empty() && self.relay.is_none() {
+                    let (replica, target) =
+                        (postcard::from_bytes(payload)?, context.holder.placement());
+                    self.relay = Some(Relay::start(replica, target, &mut context.replica_writer)?);
+                }
             }
             (Kind::SteadyStreams, Step::AwaitingTunnels) => {
                 context.restore_steady_streams(payload)?

@@ -81,6 +81,12 @@ impl Driver for InstanceDriver<'_> {
                 assert!(!reason.contains("cannot restore"), "P2: {reason}");
                 self.environment.count_event("aborts");
             }
+            InstanceReport::Active { .. } => self.outbox.was_active = true,
+            InstanceReport::Released { epoch, .. } if !self.outbox.was_active => {
+                let lineage = (self.launch.service_id, self.launch.generation);
+                self.environment.checker.record_release(lineage, *epoch);
+                self.environment.count_event("releases stored by a replica");
+            }
             InstanceReport::Released { statistics, .. } if statistics.state_bytes == 0 => {
                 self.environment.count_event("readdresses");
             }
@@ -88,8 +94,8 @@ impl Driver for InstanceDriver<'_> {
                 let lineage = (self.launch.service_id, self.launch.generation);
                 let is_deposed =
                     self.environment.checker.is_deposed(lineage, self.launch.placement.epoch);
-                assert!(!is_deposed, "P9: a deposed holder released the service");
-                self.environment.checker.record_release(lineage, *epoch);
+                let is_new = self.environment.checker.record_release(lineage, *epoch);
+                assert!(!(is_new && is_deposed), "P9: a deposed holder released the service");
                 self.environment.count_event("releases");
             }
             _ => {}

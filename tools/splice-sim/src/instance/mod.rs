@@ -35,18 +35,22 @@ struct Outbox {
     reports: Vec<InstanceReport>,
     heartbeat: InstanceHeartbeat,
     probes: Option<Probes>,
+    was_active: bool,
 }
 
 impl Instance {
     pub fn new(launch: Launch, environment: &mut Environment) -> Self {
         let settings = environment.create_settings(|size| Budget::for_instance(4 * size));
         let budget = settings.budget.clone();
-        let service = RandomService::new(environment.draw_bool(0.5));
+        let mut service = RandomService::new(environment.draw_bool(0.5));
         let options = Options {
             chunk_differences: environment.draw_bool(0.2),
             raw_websocket: true,
+            checkpoints_during_moves: environment.options.has_move_faults
+                || !launch.placement.epoch.0.is_multiple_of(5),
             ..Options::default()
         };
+        service.has_base = options.chunk_differences;
         let mut core = splice_sdk::instance::Instance::new(
             service,
             &launch,
@@ -193,9 +197,13 @@ impl Instance {
             let socket = self.core.link_socket_mut(link);
             socket.map(|socket| socket.poll_network(&health, environment)).is_some()
         });
-        if let Some(socket) = self.core.channel_socket_mut()
-            && health.retransmission_time_ms <= environment.now_ms
-        {
+        if health.retransmission_time_ms > environment.now_ms {
+            return;
+        }
+        if let Some(socket) = self.core.channel_socket_mut() {
+            socket.poll_network(&health, environment);
+        }
+        if let Some(socket) = self.core.replica_socket_mut() {
             socket.poll_network(&health, environment);
         }
     }

@@ -20,6 +20,10 @@ pub(super) struct RandomService {
     step_count: usize,
     has_parts: bool,
     has_replica: bool,
+    /// Each move takes a snapshot ahead of its pause, right after `poll_prepare`.
+    pub has_base: bool,
+    is_preparing: bool,
+    is_base_due: bool,
     /// Parts that have changed, and are marked dirty only at the end of the turn.
     unmarked_ids: Vec<u64>,
     /// The pause of a move or a checkpoint, and a restore, wait while this is set.
@@ -51,6 +55,7 @@ enum Call {
     Freeze,
     Checkpoint,
     Abort,
+    MoveHook,
     Client(Option<Endpoint>, ClientEvent),
 }
 
@@ -99,6 +104,9 @@ impl RandomService {
                     assert!(!self.is_active, "P9: a checkpoint without poll_freeze")
                 }
                 Call::Abort => self.is_active = true,
+                Call::MoveHook => {
+                    assert!(!self.is_quiescing, "P9: a move began or ended inside a checkpoint")
+                }
                 Call::Client(endpoint, event) => {
                     assert!(self.is_active, "P1: an inactive or frozen service got an event");
                     assert!(!self.is_quiescing, "P9: a service got an event inside a checkpoint");
@@ -207,7 +215,8 @@ impl Endpoint {
 
 impl Service for RandomService {
     fn snapshot(&mut self) -> Result<Vec<u8>> {
-        self.calls.extend(self.has_replica.then_some(Call::Checkpoint));
+        let is_base = std::mem::take(&mut self.is_base_due);
+        self.calls.extend((self.has_replica && !is_base).then_some(Call::Checkpoint));
         Ok(postcard::to_vec(&(self.step_count, (!self.has_parts).then_some(&self.endpoints)))?)
     }
 
@@ -241,8 +250,8 @@ impl Service for RandomService {
         Ok(())
     }
 
-    fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
-        self.calls.push(Call::Quiesce(self.is_busy && self.has_replica));
+    fn poll_freeze(&mut self, context: &mut Context) -> Poll<Result> {
+        self.calls.push(Call::Quiesce(self.is_busy && context.is_checkpointing()));
         if self.is_busy {
             return Poll::Pending;
         }
@@ -263,7 +272,19 @@ impl Service for RandomService {
         self.calls.push(Call::Activate { step_count: self.step_count });
     }
 
-    fn handle_abort(&mut self, _: &mut Context) {
+    fn handle_prepare(&mut self, _: &mut Context) {
+        self.is_preparing = true;
+        self.calls.push(Call::MoveHook);
+    }
+
+    fn poll_prepare(&mut self, _: &mut Context) -> Poll<Result> {
+        self.is_base_due = std::mem::take(&mut self.is_preparing) && self.has_base;
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle_abort(&mut self, context: &mut Context) {
+        self.is_preparing &= context.is_checkpointing();
+        self.calls.extend((!context.is_checkpointing()).then_some(Call::MoveHook));
         self.calls.push(Call::Abort);
     }
 

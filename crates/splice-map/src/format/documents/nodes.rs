@@ -109,6 +109,9 @@ define_layouts! {
         ReplicaQueryAcknowledged {
             query: MapVersion,
         },
+        MoveProtection {
+            can_checkpoint: bool,
+        },
     }
 
     struct AgentHeartbeat {

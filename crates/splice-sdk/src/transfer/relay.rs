@@ -1,0 +1,114 @@
+//! A target relays the records of its move to its replica, which can then replace it from the release on.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use splice_proto::route::Placement;
+
+use super::{
+    Result, TransferError,
+    record::{FORMAT_VERSION, Kind, OwnedRecord, Record, RecordWriter},
+};
+
+/// The target's end.
+pub(crate) struct Relay {
+    pub(crate) replica: Placement,
+    /// The replica has the whole checkpoint.
+    pub(crate) is_complete: bool,
+    /// Relayed records that the replica must answer before the target does.
+    unanswered_count: usize,
+}
+
+impl Relay {
+    pub(super) fn start(
+        replica: Placement,
+        target: &Placement,
+        writer: &mut RecordWriter,
+    ) -> Result<Self> {
+        writer.push(Kind::Relay, FORMAT_VERSION, &postcard::to_vec(target)?);
+        Ok(Self { replica, is_complete: false, unanswered_count: 0 })
+    }
+
+    pub(super) fn is_answered(&self) -> bool {
+        self.unanswered_count == 0
+    }
+
+    pub(super) fn forward_record(&mut self, record: &Record, writer: &mut RecordWriter) {
+        if record.kind != Kind::Release {
+            self.unanswered_count += usize::from(get_answer(record.kind).is_some());
+            writer.push(record.kind, record.key, record.payload);
+        }
+    }
+
+    pub(crate) fn handle_answer(&mut self, record: Record) -> Result {
+        match record.kind {
+            Kind::Committed => {}
+            Kind::Synced | Kind::Staged if !self.is_answered() => {
+                self.unanswered_count -= 1;
+                self.is_complete = record.kind == Kind::Staged;
+            }
+            kind => return Err(TransferError::UnexpectedRecord(kind)),
+        }
+        Ok(())
+    }
+}
+
+/// The replica's end. The target's own checkpoints cannot build on these parts, because its `restore`
+/// may change their keys or format.
+pub(super) struct RelayedMove {
+    pub(super) target: Placement,
+    pub(super) is_complete: bool,
+    /// Each with the number of its last record, which keeps the order in which the target got them.
+    parts: BTreeMap<u64, (u64, Vec<u8>)>,
+    part_count: u64,
+    other_records: Vec<OwnedRecord>,
+}
+
+impl RelayedMove {
+    pub(super) fn new(target: Placement) -> Self {
+        Self {
+            target,
+            is_complete: false,
+            parts: BTreeMap::new(),
+            part_count: 0,
+            other_records: Vec::new(),
+        }
+    }
+
+    pub(super) fn store_record(
+        &mut self,
+        Record { kind, key, payload }: Record,
+        answers: &mut RecordWriter,
+    ) -> Result {
+        match kind {
+            _ if self.is_complete => return Err(TransferError::UnexpectedRecord(kind)),
+            Kind::Sync | Kind::Padding => {}
+            Kind::Part => {
+                self.part_count += 1;
+                self.parts.insert(key, (self.part_count, payload.to_vec()));
+            }
+            Kind::PartRemoved => drop(self.parts.remove(&key)),
+            _ => self.other_records.push((kind, key, payload.to_vec())),
+        }
+        if let Some(answer) = get_answer(kind) {
+            self.is_complete = answer == Kind::Staged;
+            answers.push(answer, 0, &[]);
+        }
+        Ok(())
+    }
+
+    pub(super) fn into_records(self) -> VecDeque<OwnedRecord> {
+        let hello = (Kind::Hello, FORMAT_VERSION, self.target.epoch.0.to_le_bytes().into());
+        let mut parts: Vec<_> = self.parts.into_iter().collect();
+        parts.sort_unstable_by_key(|(_, (number, _))| *number);
+        let parts = parts.into_iter().map(|(key, (_, part))| (Kind::Part, key, part));
+        [hello].into_iter().chain(parts).chain(self.other_records).collect()
+    }
+}
+
+fn get_answer(kind: Kind) -> Option<Kind> {
+    match kind {
+        Kind::Sync => Some(Kind::Synced),
+        Kind::Snapshot | Kind::Difference | Kind::NoSnapshot => Some(Kind::Staged),
+        _ => None,
+    }
+}
