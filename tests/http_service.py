@@ -53,6 +53,10 @@ class HttpService(Service):
                 state["events"].append(stream)
                 context.start_response(stream, 200)
                 context.send(stream, "first ")
+            case "/pause":
+                context.start_response(stream, 200, {"Content-Length": "12"} if body else {})
+                context.send(stream, "first ")
+                context.set_timer(stream, 2)
             case "/publish":
                 self.publication.set_result(body)
                 context.respond(state["polls"][0], 200, body)
@@ -62,6 +66,10 @@ class HttpService(Service):
                 context.respond(stream, 204)
             case path:
                 raise ValueError(f"unknown path {path}")
+
+    def handle_timer(self, key: int) -> None:
+        self.context.send(key, "second")
+        self.context.finish(key)
 
     def handle_http_close(self, stream: int, reason: CloseReason) -> None:
         if reason["name"] == "client_reset":

@@ -26,6 +26,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         reply = f"{sys.argv[1]} {self.path} {zlib.crc32(body)}".encode()
+        if self.path.startswith("/zeros/"):
+            reply = bytes(int(self.path.removeprefix("/zeros/")))
         if self.path == "/exit":
             os._exit(1)
         if self.path == "/slow":

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import socket
 import ssl
@@ -138,6 +139,25 @@ def test_symlink_swap_reloads_certificates_and_keeps_out_a_bad_pair(tmp_path: Pa
         result = run_splice(*endpoint.gateway.command[1:], "--check", check=False)
         assert result.returncode != 0
         assert "key.pem" in result.stderr
+
+
+def test_reload_keeps_out_an_expired_certificate(tmp_path: Path) -> None:
+    directory = tmp_path / "pair"
+    expected = create_certificate(directory)
+    pair = f"certificate_file='{directory}/certificate.pem', key_file='{directory}/key.pem'"
+    with run_endpoint(tmp_path, f"certificates=[{{{pair}}}]") as endpoint:
+        endpoint.tls_context.check_hostname = False
+        endpoint.tls_context.verify_mode = ssl.CERT_NONE
+        # Sets the year of both UTCTime fields to 2001. The gateway verifies no signature.
+        expired = re.sub(rb"\x17\x0d\d\d(?=\d{10}Z)", b"\x17\x0d01", expected)
+        (directory / "certificate.pem").write_text(ssl.DER_cert_to_PEM_cert(expired))
+        wait_until(lambda: endpoint.read_metric("invalid_public_certificates"), "the report")
+        os.kill(endpoint.gateway.pid, signal.SIGHUP)
+        log_path = Path(endpoint.gateway.log_file)
+        wait_until(lambda: "reloaded" in log_path.read_text(), "the reload")
+        with endpoint.connect("echo", "tls") as client:
+            assert isinstance(client, ssl.SSLSocket)
+            assert client.getpeercert(binary_form=True) == expected
 
 
 def is_accepting(endpoint: ScriptedEndpoint) -> bool:

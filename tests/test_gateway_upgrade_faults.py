@@ -1,6 +1,7 @@
 """Gateway upgrades in which a process fails, or control is unavailable."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import socket
@@ -88,6 +89,17 @@ def test_successor_that_cannot_serve_says_why(cluster: Cluster, upgrader: Upgrad
         with client:
             check_echo(client)
     assert upgrader.gateway.is_ready()
+
+
+def test_successor_without_descriptors_for_unrouted_clients_is_refused(
+    cluster: Cluster, upgrader: Upgrader
+) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    with contextlib.ExitStack() as stack:
+        for _ in range(200):
+            stack.enter_context(endpoint.open_socket("tls"))
+        wait_until(lambda: endpoint.read_metric("handshakes") >= 200, "the accepts")
+        assert "RLIMIT_NOFILE" in upgrader.expect_failure(["prlimit", "--nofile=235"])
 
 
 def test_concurrent_successors_take_over_in_turn(cluster: Cluster, upgrader: Upgrader) -> None:

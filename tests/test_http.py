@@ -167,6 +167,25 @@ def test_service_learns_that_a_polling_client_left(service: Service) -> None:
     wait_until(lambda: len(service.read_state()["left"]) == 3, "three closes")
 
 
+def test_service_learns_that_a_client_left_a_silent_response(service: Service) -> None:
+    previous_count = len(service.read_state()["left"])
+    with service.connect_http() as connection:
+        connection.request("GET", "/events")
+        with connection.sock.makefile("rb") as reader:
+            assert b"first \r\n" in reader
+    wait_until(lambda: len(service.read_state()["left"]) > previous_count, "the close")
+
+
+@pytest.mark.parametrize("service", ["python"], indirect=True)
+@pytest.mark.parametrize("body", ["", "with a length"])
+def test_response_continues_after_a_half_close_and_a_pause(service: Service, body: str) -> None:
+    with service.connect_http() as connection:
+        connection.request("POST", "/pause", body)
+        response = connection.getresponse()
+        connection.sock.shutdown(socket.SHUT_WR)
+        assert response.read() == b"first second"
+
+
 def test_each_request_is_handled_once_during_moves(service: Service) -> None:
     def send_requests() -> int:
         with service.connect_http() as connection:

@@ -28,6 +28,8 @@ const IPV6_SOURCE_PREFIX_LEN: u32 = 48;
 #[derive(Default)]
 pub struct Admission {
     pub tcp_handshakes: Counter,
+    /// The HTTP connections whose last response may not have reached the client.
+    pub deliveries: Counter,
     pub quic_handshakes: SourceCounter,
     /// The QUIC handshakes that wait for their signature.
     pub quic_attempts: Counter,
@@ -148,6 +150,11 @@ impl Admission {
         let free_count = self.client_descriptor_limit.saturating_sub(self.count_used_descriptors());
         // The next client's own descriptor counts when it is admitted.
         free_count <= self.client_descriptor_limit / PRESSURE_DIVISOR
+    }
+
+    /// Returns how many descriptors clients, links and listeners may use.
+    pub fn get_descriptor_limit(&self) -> usize {
+        self.descriptor_limit
     }
 
     /// Returns the free descriptors, the reserve included.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -40,6 +41,10 @@ pub(crate) struct Backend<L> {
     pub(crate) can_share_link: bool,
     /// Clients without a stream, oldest first.
     pub(crate) waiting_clients: VecDeque<ClientKey>,
+    /// The HTTP clients whose `Open` frame may be unacknowledged, with the log position of its end.
+    pub(crate) unaccepted_requests: VecDeque<(ClientKey, u64)>,
+    /// No client input follows this log position, as of [`Self::flush_traffic`].
+    input_end_position: u64,
     pub(crate) is_dirty: bool,
     /// The service is in `delayed_services`.
     pub(crate) is_delayed: bool,
@@ -105,6 +110,8 @@ impl<L: Copy> Backend<L> {
             links: Vec::new(),
             can_share_link: false,
             waiting_clients: VecDeque::new(),
+            unaccepted_requests: VecDeque::new(),
+            input_end_position: 0,
             is_dirty: false,
             is_delayed: false,
             next_write_time: now,
@@ -167,6 +174,8 @@ impl<L: Copy> Backend<L> {
 
     pub(crate) fn record_reset(&mut self, reason: AbortReason) {
         self.reset_count += 1;
+        self.unaccepted_requests.clear();
+        self.input_end_position = 0;
         // The target never answered, and a later holder's input ends no stall of these clients.
         self.pending_stall.take_if(|_| reason != AbortReason::UnknownTunnel);
     }
@@ -189,8 +198,31 @@ impl<L: Copy> Backend<L> {
         })
     }
 
+    /// Records that the `Open` frame of the HTTP client `key` has just been logged.
+    pub(crate) fn track_request(&mut self, key: ClientKey) {
+        let Range { start, end } = self.get_unacknowledged_range();
+        while self.unaccepted_requests.pop_front_if(|(_, end)| *end <= start).is_some() {}
+        self.unaccepted_requests.push_back((key, end));
+    }
+
+    /// Returns whether client input waits for a link, or belongs to clients that have all left.
+    pub(crate) fn has_undelivered_input(&mut self) -> bool {
+        self.flush_traffic();
+        let has_streams = self.upstream.tunnel().is_some_and(|tunnel| tunnel.stream_count() > 0);
+        let range = self.get_unacknowledged_range();
+        range.start < self.input_end_position.min(range.end)
+            && !(has_streams && self.upstream.has_holder_link())
+    }
+
+    fn get_unacknowledged_range(&self) -> Range<u64> {
+        self.upstream.tunnel().map(Tunnel::get_unacknowledged_range).unwrap_or_default()
+    }
+
     pub(crate) fn flush_traffic(&mut self) {
         let sent_count = self.upstream.tunnel_mut().map_or(0, Tunnel::take_sent_message_count);
+        if sent_count > 0 {
+            self.input_end_position = self.get_unacknowledged_range().end;
+        }
         self.traffic.message_count += sent_count;
         self.traffic.flush_counts(&self.service.traffic);
     }

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -25,7 +25,11 @@ const MAX_ALPN_COUNT: usize = 64;
 pub struct Directory {
     public_ips: Vec<IpAddr>,
     entries: RwLock<Entries>,
+    certificate_check: OnceLock<CertificateCheck>,
 }
+
+/// Returns whether a public certificate of the gateway covers a host name.
+type CertificateCheck = Box<dyn Fn(&str) -> bool + Send + Sync>;
 
 /// The content of a [`Directory`] at one map version.
 #[derive(Default)]
@@ -47,6 +51,8 @@ pub struct Destination {
     /// `None` until the client has sent a request.
     pub path: Option<RoutePath>,
     offered_alpn: Vec<Box<[u8]>>,
+    /// The TLS server name, if a request has replaced `name`.
+    tls_name: Option<HostName>,
     /// The version of the map that the last lookup read.
     map_version: MapVersion,
 }
@@ -74,7 +80,16 @@ pub enum Miss {
 impl Directory {
     pub fn new(public_ips: Vec<IpAddr>) -> Self {
         let ips = public_ips.iter().map(IpAddr::to_canonical).filter(|ip| !ip.is_unspecified());
-        Self { public_ips: ips.collect(), entries: RwLock::default() }
+        Self {
+            public_ips: ips.collect(),
+            entries: RwLock::default(),
+            certificate_check: OnceLock::new(),
+        }
+    }
+
+    /// Only the first call has an effect.
+    pub fn set_certificate_check(&self, check: CertificateCheck) {
+        self.certificate_check.get_or_init(|| check);
     }
 
     /// Returns the addresses that the `address` of a listen URL stands for on this gateway.
@@ -155,10 +170,34 @@ impl Directory {
         path: &str,
     ) -> Result<Match, Miss> {
         if has_host_name(authority) || destination.name.as_str().is_empty() {
-            destination.name = HostName::new(authority);
+            let name = std::mem::replace(&mut destination.name, HostName::new(authority));
+            destination.tls_name =
+                Some(name).filter(|name| !name.as_str().is_empty() && *name != destination.name);
         }
         destination.path = Some(RoutePath::new(path));
         self.route_destination(destination)
+    }
+
+    /// Returns whether a request must not reach `service_id`, whose connection dialled `destination`.
+    /// A name without an owner passes only if no browser could have sent it on that connection.
+    pub fn is_misdirected(
+        &self,
+        destination: &Destination,
+        service_id: ServiceId,
+        authority: &str,
+        path: &str,
+    ) -> bool {
+        if !has_host_name(authority) || HostName::new(authority) == destination.name {
+            return false;
+        }
+        match self.route_request(&mut destination.clone(), authority, path) {
+            Ok(found) => found.service.id != service_id,
+            Err(Miss::OwnerPending) => true,
+            Err(Miss::NoUrl) => {
+                let host = authority.split(':').next().unwrap_or_default().trim_end_matches('.');
+                self.certificate_check.get().is_none_or(|is_covered| is_covered(host))
+            }
+        }
     }
 
     fn find_in_entries(
@@ -198,25 +237,35 @@ impl Directory {
 impl Destination {
     /// Returns what is known of a plaintext client before its first byte.
     pub fn from_address(scheme: Scheme, address: SocketAddr) -> Self {
-        let (name, alpn, path, offered_alpn, map_version) = Default::default();
-        Self { scheme, address, name, alpn, path, offered_alpn, map_version }
+        let (name, alpn, path, offered_alpn, tls_name, map_version) = Default::default();
+        Self { scheme, address, name, alpn, path, offered_alpn, tls_name, map_version }
     }
 
     pub(crate) fn export_state(&self) -> DestinationState {
-        let Self { scheme, address, name, alpn, path, offered_alpn, map_version } = self.clone();
+        let Self { scheme, address, name, alpn, path, offered_alpn, map_version, .. } =
+            self.clone();
         DestinationState { scheme, address, name, alpn, path, offered_alpn, map_version }
     }
 
     pub(crate) fn import_state(state: DestinationState) -> Box<Self> {
         let DestinationState { scheme, address, name, alpn, path, offered_alpn, map_version } =
             state;
-        Box::new(Self { scheme, address, name, alpn, path, offered_alpn, map_version })
+        Box::new(Self {
+            scheme,
+            address,
+            name,
+            alpn,
+            path,
+            offered_alpn,
+            tls_name: None,
+            map_version,
+        })
     }
 
     /// Returns how the last lookup, which found `service_id`, routed the client.
     pub fn create_stamp(&self, service_id: ServiceId) -> Box<RouteStamp> {
-        let (name, path) = (self.name.clone(), self.path.clone());
-        Box::new(RouteStamp { service_id, map_version: self.map_version, name, path })
+        let (name, path, tls_name) = (self.name.clone(), self.path.clone(), self.tls_name.clone());
+        Box::new(RouteStamp { service_id, map_version: self.map_version, name, path, tls_name })
     }
 
     /// Returns what the service learns about a client.

@@ -73,6 +73,7 @@ struct Entry<T> {
     source: Option<Source>,
     class: Class,
     is_abandoned: bool,
+    needs_signature: bool,
     step_count: u8,
     sequence: u64,
     deadline: Instant,
@@ -85,6 +86,8 @@ impl<T> Entry<T> {
         match self.class {
             _ if self.step_count > MAX_PRIORITY_STEP_COUNT => Rank::Last,
             _ if self.is_abandoned => Rank::Cheap,
+            Class::Normal if !self.needs_signature => Rank::Cheap,
+            Class::LowPriority if !self.needs_signature => Rank::Last,
             Class::Normal => Rank::Normal,
             Class::LowPriority if self.source.is_some() => Rank::LowPriority,
             _ => Rank::Cheap,
@@ -128,6 +131,7 @@ impl<T> HandshakeQueue<T> {
             source: client_ip.map(Source::from),
             class: Class::Idle,
             is_abandoned: false,
+            needs_signature: true,
             step_count: 0,
             sequence: self.last_sequence,
             deadline,
@@ -153,6 +157,15 @@ impl<T> HandshakeQueue<T> {
             (entry.class, entry.class_time, entry.deadline) = (class, now, deadline);
         });
         displaced
+    }
+
+    pub fn set_deadline(&mut self, key: HandshakeKey, deadline: Instant) {
+        self.update_entry(key, |entry| entry.deadline = deadline);
+    }
+
+    /// Records that no step of an entry needs a signature, so it never waits for a signed slot.
+    pub fn mark_signature_unneeded(&mut self, key: HandshakeKey) {
+        self.update_entry(key, |entry| entry.needs_signature = false);
     }
 
     /// Names the client of a started handshake that had none.

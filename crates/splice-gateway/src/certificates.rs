@@ -41,7 +41,7 @@ struct Slot {
     last_error: Mutex<Option<String>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Certificate {
     key: Arc<CertifiedKey>,
     expiry_timestamp: i64,
@@ -56,6 +56,19 @@ impl Certificates {
             Ok(Slot { files: files.clone(), current, last_error: Mutex::default() })
         };
         pairs.iter().map(load_slot).collect::<Result<_>>().map(RwLock::new).map(Self)
+    }
+
+    /// Loads the pairs of a reloaded configuration. One that is outside its validity period keeps
+    /// the certificate that its files had before, and is an error if the files are new.
+    pub(crate) fn load_replacement(&self, pairs: &[CertificateFiles]) -> Result<Self> {
+        let (replacement, slots) = (Self::load(pairs)?, self.0.read().clone());
+        for slot in replacement.0.read().iter().filter(|it| !it.current.read().is_within_validity) {
+            let file = &slot.files.certificate_file;
+            let previous = (slots.iter().find(|it| it.files.certificate_file == *file))
+                .with_context(|| format!("{} is expired or not valid yet", file.display()))?;
+            *slot.current.write() = previous.current.read().clone();
+        }
+        Ok(replacement)
     }
 
     pub(crate) fn replace_with(&self, replacement: Self) {
@@ -77,6 +90,12 @@ impl Certificates {
             *last_error = error;
         }
         invalid_count
+    }
+
+    pub(crate) fn covers_host(&self, host: &str) -> bool {
+        ServerName::try_from(host).is_ok_and(|name| {
+            self.0.read().iter().any(|slot| covers_name(&slot.current.read().key, &name))
+        })
     }
 
     /// Returns each `DOMAIN` for which a certificate covers `*.DOMAIN`.

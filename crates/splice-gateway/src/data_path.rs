@@ -151,21 +151,18 @@ impl DataPath {
         self.wait_for_workers(Message::FlushTunnels).await;
     }
 
-    /// Sends each worker a request, and waits for all replies.
+    /// Sends each worker a request, and waits for them all. Returns whether each has replied.
     pub(crate) async fn wait_for_workers(
         &self,
         create_request: fn(oneshot::Sender<()>) -> Message,
-    ) {
+    ) -> bool {
         let mut replies = Vec::new();
         self.mailboxes.broadcast(|| {
             let (sender, reply) = oneshot::channel();
             replies.push(reply);
             create_request(sender)
         });
-        for reply in replies {
-            // An error means that the worker has ended.
-            let _ = reply.await;
-        }
+        futures_util::future::join_all(replies).await.iter().all(Result::is_ok)
     }
 
     fn run_worker(

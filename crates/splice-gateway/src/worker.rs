@@ -35,6 +35,10 @@ pub(crate) enum Message {
     MapUpdate(Arc<MapUpdate>),
     /// Reply once the instances have acknowledged everything in this worker's tunnels.
     FlushTunnels(oneshot::Sender<()>),
+    /// Reply once no HTTP connection waits for another request.
+    CloseIdleConnections(oneshot::Sender<()>),
+    /// Reply at once, unless an exit would lose client input. Then log that, and drop the sender.
+    ConfirmDelivery(oneshot::Sender<()>),
     /// Reply once no link is shared. An upgrade can export only such links.
     SeparateLinks(oneshot::Sender<()>),
     ResumeLinkSharing,
@@ -172,6 +176,22 @@ impl Worker {
                     self.applied_versions.confirm_version(self.index, version);
                 }
                 Message::FlushTunnels(reply) => requests.flush_reply = Some(reply),
+                Message::CloseIdleConnections(reply) => {
+                    self.tcp.handshakes.close_idle_connections(self.core.now());
+                    let _ = reply.send(());
+                }
+                Message::ConfirmDelivery(reply) => {
+                    let services = self.core.list_undelivered_services();
+                    for service in services.iter().map(|service| &service.name) {
+                        tracing::error!(
+                            service,
+                            "the instance has not acknowledged all client input"
+                        );
+                    }
+                    if services.is_empty() {
+                        let _ = reply.send(());
+                    }
+                }
                 Message::SeparateLinks(reply) => {
                     self.core.separate_links();
                     requests.separation_reply = Some(reply);

@@ -262,6 +262,22 @@ impl Stream {
         })
     }
 
+    /// Writes all of the short `data`. What the socket does not accept waits for [`Self::flush`].
+    pub fn write_or_retain(&mut self, data: &[u8]) -> io::Result<()> {
+        let rest = &data[self.write(data)?..];
+        match &mut self.encryption {
+            Encryption::None => self.tcp.unsent_output.extend(rest),
+            Encryption::Established(session) => session.queue_data(&mut self.tcp, rest),
+            _ => {
+                return Err(io::Error::new(
+                    ErrorKind::InvalidData,
+                    "write during the TLS handshake",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Sends retained ciphertext and a pending FIN. Returns whether the kernel has all output.
     pub fn flush(&mut self) -> io::Result<bool> {
         let is_flushed = self.run_operation(|tcp, _| tcp.flush())?;

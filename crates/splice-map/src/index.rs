@@ -162,5 +162,6 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
         && (service.is_unavailable()
             || has_unindexed_move
             || service.get_open_trial().is_some()
-            || service.replication.is_changing())
+            || service.replication.is_changing()
+            || service.replication.promotion_version.is_some())
 }

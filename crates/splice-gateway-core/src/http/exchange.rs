@@ -1,17 +1,18 @@
 //! One request and its response, as they pass between a client and a tunnel stream.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use splice_http::Body;
 
 use super::{
-    budget::{BASE_LEN, Charge},
-    head::{HeadBuffer, Request},
+    budget::{BASE_LEN, Charge, HttpBudget},
+    head::{Framing, HeadBuffer, Request},
+    http2::Http2Filter,
     reader::RequestReader,
     rejection::Rejection,
     response::ResponseKind,
 };
-use crate::Destination;
+use crate::{Destination, Directory, Service};
 
 /// A head is collected in steps of this length, which bounds the copies of what follows it.
 const HEAD_STEP_LEN: usize = 2 << 10;
@@ -29,6 +30,8 @@ pub struct Exchange {
     pub(crate) half_close: HalfClose,
     /// What the client dialled before its first request.
     pub(super) destination: Box<Destination>,
+    /// Only on an HTTP/2 connection, which is one upgraded exchange.
+    pub(crate) http2: Option<Box<Http2Filter>>,
     charge: Charge,
 }
 
@@ -50,8 +53,6 @@ pub(crate) enum HalfClose {
     Received,
     /// A client that has left answers the [`Exchange::take_probe`] with a reset.
     Probed,
-    /// The service gets the FIN.
-    Released,
 }
 
 impl Exchange {
@@ -63,13 +64,32 @@ impl Exchange {
         charge: Charge,
     ) -> Box<Self> {
         let (response, half_close) = (Response::await_head(), HalfClose::None);
-        Box::new(Self { input, request, response, half_close, destination, charge })
+        Box::new(Self { input, request, response, half_close, destination, http2: None, charge })
+    }
+
+    /// Starts an HTTP/2 connection that has dialled `destination`, and belongs to `service`.
+    pub fn start_http2(
+        destination: Box<Destination>,
+        service: &Service,
+        directory: &Arc<Directory>,
+        budget: &HttpBudget,
+    ) -> Box<Self> {
+        let framing = Framing { head_len: 0, body: Body::Length(0), is_persistent: false };
+        let (is_head_method, is_connect_method, has_upgrade_header) = Default::default();
+        let request = Request { is_head_method, is_connect_method, has_upgrade_header, framing };
+        let charge = budget.create_charge(Some(service));
+        let mut exchange = Self::new(request, Vec::new(), destination, charge);
+        let (directory, service_id, state) = (directory.clone(), service.id, Default::default());
+        exchange.response = Response::Upgraded;
+        exchange.http2 = Some(Box::new(Http2Filter { directory, service_id, state }));
+        exchange
     }
 
     /// Returns how many bytes to read from the client. Few of them lie past the request.
     pub(crate) fn get_read_len(&self) -> usize {
         match self.request.framing.body {
             _ if !self.input.is_empty() => 0,
+            _ if self.http2.is_some() => usize::MAX,
             Body::Length(len @ 1..) => len as usize,
             Body::ChunkData(len) => BASE_LEN.saturating_add(len as usize),
             _ => BASE_LEN,
@@ -77,7 +97,8 @@ impl Exchange {
     }
 
     pub fn push_input(&mut self, data: &[u8]) {
-        self.input.extend_from_slice(data);
+        let unparsed = self.http2.as_mut().map(|filter| &mut filter.state.unparsed);
+        unparsed.unwrap_or(&mut self.input).extend_from_slice(data);
     }
 
     /// Returns whether [`Self::take_input`] has bytes for the service.
@@ -87,6 +108,7 @@ impl Exchange {
 
     /// Passes at most `limit` of the bytes that the service may see to `handle_data`.
     pub fn take_input(&mut self, limit: usize, handle_data: impl FnOnce(&[u8])) -> io::Result<()> {
+        self.filter_http2_input()?;
         let mut taken_len = self.input.len().min(limit);
         if !self.is_upgraded() {
             let framing = &mut self.request.framing;
@@ -100,7 +122,12 @@ impl Exchange {
             handle_data(&self.input[..taken_len]);
             self.input = self.input[taken_len..].to_vec();
         }
-        Ok(())
+        self.filter_http2_input()
+    }
+
+    fn filter_http2_input(&mut self) -> io::Result<()> {
+        let Some(filter) = &mut self.http2 else { return Ok(()) };
+        filter.filter_input(&self.destination, &mut self.input)
     }
 
     /// Follows the response through `data`, the next bytes from the service. Appends the complete
@@ -151,6 +178,16 @@ impl Exchange {
         Some(probe)
     }
 
+    /// Returns whether the next byte of the response starts the size of a chunk.
+    pub(crate) fn is_between_chunks(&self) -> bool {
+        matches!(&self.response, Response::Body(body) if *body == Body::CHUNKED)
+    }
+
+    /// Returns whether the response has not begun, or has a known length.
+    pub(crate) fn expects_finite_response(&self) -> bool {
+        matches!(self.response, Response::Head { .. } | Response::Body(Body::Length(_)))
+    }
+
     /// Returns the rest of the gateway's own response, unless the service's has begun.
     pub fn take_rejection(&mut self, rejection: &Rejection) -> Option<Vec<u8>> {
         let Response::Head { sent, .. } = &self.response else { return None };
@@ -161,6 +198,7 @@ impl Exchange {
 
     /// Records that the service sends no more.
     pub(crate) fn finish_output(&mut self) {
+        self.http2.iter_mut().for_each(|filter| filter.finish_output());
         if !self.is_complete() && !self.is_upgraded() {
             self.request.framing.is_persistent = false;
             self.response = Response::Body(Body::Length(0));
@@ -174,7 +212,7 @@ impl Exchange {
         let response_len = match &self.response {
             Response::Head { buffer, sent } => buffer.bytes.capacity() + sent.len(),
             Response::Body(body) => get_line_len(body),
-            Response::Upgraded => 0,
+            Response::Upgraded => self.http2.as_deref().map_or(0, Http2Filter::get_held_len),
         };
         self.charge
             .resize(self.input.capacity() + get_line_len(&self.request.framing.body) + response_len)

@@ -6,6 +6,10 @@
 mod budget;
 mod exchange;
 mod head;
+mod hpack;
+mod http2;
+#[cfg(test)]
+mod http2_tests;
 mod reader;
 mod rejection;
 mod response;

@@ -2,7 +2,10 @@
 
 use std::io::{self, IoSlice};
 
-use super::exchange::{Exchange, HalfClose};
+use super::{
+    exchange::{Exchange, HalfClose},
+    http2::create_error,
+};
 use crate::relay::{ClientSocket, InputEnd, TcpSocket};
 
 /// Bounds the copy that a read of a body needs.
@@ -12,6 +15,8 @@ const MAX_READ_LEN: usize = 32 << 10;
 pub(crate) struct ExchangeSocket<'a, S> {
     pub(crate) socket: &'a mut S,
     pub(crate) exchange: &'a mut Exchange,
+    /// It has read input, which the exchange may have withheld.
+    pub(crate) has_read: bool,
 }
 
 impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
@@ -20,7 +25,7 @@ impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
         limit: usize,
         handle_data: impl FnMut(&[u8]),
     ) -> io::Result<Option<InputEnd>> {
-        let Self { socket, exchange } = self;
+        let Self { socket, exchange, has_read } = self;
         if exchange.is_complete() {
             return Ok(Some(InputEnd::Finished));
         }
@@ -31,12 +36,18 @@ impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
             limit
         };
         let read_len = exchange.get_read_len().min(credit).min(MAX_READ_LEN);
-        if read_len > 0 && socket.read(read_len, |data| exchange.push_input(data))?.is_some() {
+        let push_input = |data: &[u8]| {
+            exchange.push_input(data);
+            *has_read = true;
+        };
+        if read_len > 0 && socket.read(read_len, push_input)?.is_some() {
+            if exchange.http2.as_ref().is_some_and(|filter| !filter.state.unparsed.is_empty()) {
+                return Err(create_error("the input ends inside an HTTP/2 frame"));
+            }
             match exchange.half_close {
                 _ if exchange.is_upgraded() || !exchange.is_request_complete() => {
                     return Ok(Some(InputEnd::Finished));
                 }
-                HalfClose::Released => return Ok(Some(InputEnd::Finished)),
                 HalfClose::None => exchange.half_close = HalfClose::Received,
                 HalfClose::Received | HalfClose::Probed => {}
             }
@@ -49,7 +60,10 @@ impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
     }
 
     fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        self.socket.write(slices)
+        match &mut self.exchange.http2 {
+            Some(filter) => filter.write_output(self.socket, slices),
+            None => self.socket.write(slices),
+        }
     }
 
     fn finish(&mut self) -> io::Result<bool> {
@@ -58,6 +72,9 @@ impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
     }
 
     fn flush(&mut self) -> io::Result<bool> {
+        if let Some(filter) = &mut self.exchange.http2 {
+            filter.write_replies(self.socket)?;
+        }
         self.socket.flush()
     }
 }
@@ -73,7 +90,7 @@ impl<S: TcpSocket> TcpSocket for ExchangeSocket<'_, S> {
         self.socket.check_error()
     }
 
-    /// The kernel delivers the output of a connection that stays open.
+    /// The driver waits for the delivery on a connection that stays open.
     fn get_unacknowledged_len(&mut self) -> usize {
         let is_delivered = self.exchange.is_reusable() && self.socket.flush().unwrap_or(true);
         if is_delivered { 0 } else { self.socket.get_unacknowledged_len() }

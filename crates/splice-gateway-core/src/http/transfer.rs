@@ -1,18 +1,23 @@
 //! Converts an HTTP connection to and from its layouts in an upgrade.
 
+use std::sync::Arc;
+
 use super::{
     budget::HttpBudget,
     exchange::{Exchange, HalfClose, RESPONSE_PREFIX, Response},
     head::{Framing, HeadBuffer, Request},
+    http2::Http2Filter,
     reader::RequestReader,
 };
 use crate::{
-    Destination, Service,
+    Destination, Directory, Service,
     upgrade::format::{ExchangeState, RequestReaderState, ResponseState},
 };
 
 /// Marks [`HalfClose::Probed`] in [`ExchangeState::target`]. No valid authority has a space.
 const PROBED_MARKER: &str = "half-close probed";
+/// Marks an HTTP/2 connection. The path then has one character for each byte of the filter's state.
+const HTTP2_MARKER: &str = "http/2 filter";
 
 impl RequestReader {
     pub fn export_state(&self) -> RequestReaderState {
@@ -43,12 +48,22 @@ impl Exchange {
     }
 
     pub fn export_state(&self) -> ExchangeState {
-        let marker = if self.half_close == HalfClose::Probed { PROBED_MARKER } else { "" };
+        let mut input = self.input.clone();
+        let (marker, path) = match &self.http2 {
+            Some(filter) => {
+                // A release without the filter passes all of `input` on.
+                input.extend(&filter.state.unparsed);
+                let bytes = postcard::to_vec(&filter.state).expect("each sequence has a length");
+                (HTTP2_MARKER, bytes.into_iter().map(char::from).collect())
+            }
+            None if self.half_close == HalfClose::Probed => (PROBED_MARKER, String::new()),
+            None => Default::default(),
+        };
         let Request { is_head_method, is_connect_method, has_upgrade_header, framing } =
             self.request.clone();
         ExchangeState {
-            input: self.input.clone().into(),
-            target: (marker.into(), String::new()),
+            input: input.into(),
+            target: (marker.into(), path),
             is_head_method,
             is_connect_method,
             has_upgrade_header,
@@ -66,6 +81,29 @@ impl Exchange {
             destination: self.destination.export_state(),
             has_routed_request: true,
         }
+    }
+
+    /// Like [`Self::import_state`], and also continues the filter of an HTTP/2 connection.
+    pub fn import_with_filter(
+        mut state: ExchangeState,
+        service: &Service,
+        directory: &Arc<Directory>,
+        budget: &HttpBudget,
+    ) -> Option<Box<Self>> {
+        let mut http2 = None;
+        if state.target.0 == HTTP2_MARKER {
+            let bytes = Vec::from_iter(state.target.1.chars().map(|symbol| symbol as u8));
+            let filter = http2.insert(Box::new(Http2Filter {
+                directory: directory.clone(),
+                service_id: service.id,
+                state: postcard::from_bytes_exact(&bytes).ok()?,
+            }));
+            let accepted_len = state.input.len().checked_sub(filter.state.unparsed.len())?;
+            state.input.truncate(accepted_len);
+        }
+        let mut exchange = Self::import_state(state, service, budget);
+        exchange.http2 = http2;
+        Some(exchange)
     }
 
     pub fn import_state(state: ExchangeState, service: &Service, budget: &HttpBudget) -> Box<Self> {

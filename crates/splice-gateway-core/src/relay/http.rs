@@ -10,6 +10,9 @@ use crate::{
     http::{Exchange, ExchangeSocket, HalfClose, Rejection},
 };
 
+/// A leading zero, which does not change the size of the next chunk.
+const CHUNK_PROBE: &[u8] = b"0";
+
 impl TcpRelay {
     /// Returns what a client that is closed for `reason` gets in place of a reset, if anything.
     pub fn take_failure_response(&mut self, reason: CloseReason) -> Option<Vec<u8>> {
@@ -55,23 +58,29 @@ impl TcpRelay {
         }
         slices.insert(0, IoSlice::new(&heads));
         slices.retain(|slice| !slice.is_empty());
-        let socket = &mut ExchangeSocket { socket, exchange: &mut exchange };
+        let socket = &mut ExchangeSocket { socket, exchange: &mut exchange, has_read: false };
         let mut progress = self.run_turn(key, socket, &mut slices, core);
         progress.error = error.or(progress.error);
+        let has_more_input = socket.socket.is_readable() || socket.exchange.get_read_len() == 0;
+        progress.has_more_work |= socket.has_read && exchange.http2.is_some();
+        core.set_awaiting_response(key, exchange.expects_finite_response());
         if !exchange.update_charge() {
             progress.close_reason.get_or_insert(AbortReason::BudgetExhausted.into());
         }
         if exchange.is_complete() {
-            // The next request waits while a service that has answered does not close its stream.
+            // A service that has answered has little time to close its stream if a request waits.
+            let linger =
+                if has_more_input { Linger::BeforeNextRequest } else { Linger::BeforeReset };
             if (self.relay.input, self.relay.output) == (Input::Ended, Output::Open)
-                && core.check_linger_timeout(key, Linger::BeforeReset, false)
+                && core.check_linger_timeout(key, linger, false)
             {
                 (self.relay.output, progress.has_more_work) = (Output::Finishing, true);
             }
         } else if exchange.half_close != HalfClose::None && self.relay.input == Input::Open {
             self.handle_half_close(&mut exchange, key, &mut progress, core);
         }
-        self.exchange = Some(exchange).filter(|it| !it.is_upgraded() || it.has_deliverable_input());
+        self.exchange = Some(exchange)
+            .filter(|it| !it.is_upgraded() || it.http2.is_some() || it.has_deliverable_input());
         progress
     }
 
@@ -93,11 +102,13 @@ impl TcpRelay {
         } else if (exchange.half_close, self.relay.output) == (HalfClose::Received, Output::Open) {
             // Once the response has begun, only more of it can cause a reset.
             let has_output = progress.relayed_len > 0 || self.relay.backlog.is_some();
-            if let Some(probe) = exchange.take_probe() {
+            let probe = exchange.take_probe().or_else(|| {
+                let is_due = core.check_linger_timeout(key, Linger::BeforeHalfClose, has_output);
+                (is_due && exchange.is_between_chunks()).then_some(CHUNK_PROBE)
+            });
+            if let Some(probe) = probe {
                 self.relay.push_backlog(probe);
                 (exchange.half_close, progress.has_more_work) = (HalfClose::Probed, true);
-            } else if core.check_linger_timeout(key, Linger::BeforeHalfClose, has_output) {
-                (exchange.half_close, progress.has_more_work) = (HalfClose::Released, true);
             }
         }
     }

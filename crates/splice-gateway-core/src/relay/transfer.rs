@@ -11,7 +11,8 @@ use crate::{
 };
 
 /// Stands for [`Output::Open`] while the client has only the response's first byte. Release 0.2.0
-/// would send that byte again, so it must reset the client. Only QUIC has a nonzero code.
+/// would send that byte again, so it must reset the client. Likewise, release 0.3.0 must reset an
+/// HTTP/2 connection that depends on its filter. Only QUIC has a nonzero code.
 const AWAITING_PROBED_HEAD: OutputState = OutputState::Aborted(AbortReason::Client(1));
 
 impl TcpRelay {
@@ -36,7 +37,7 @@ impl TcpRelay {
                 Input::Ended => InputState::Ended,
             },
             output_state: match output {
-                Output::Open if is_probe_ahead(&self.exchange) => AWAITING_PROBED_HEAD,
+                Output::Open if needs_exchange_extension(&self.exchange) => AWAITING_PROBED_HEAD,
                 Output::Open => OutputState::Open,
                 Output::Finishing => OutputState::Finishing,
                 Output::Finished => OutputState::Finished,
@@ -57,7 +58,7 @@ impl TcpRelay {
             InputState::Ended => Input::Ended,
         };
         let output = match state.output_state {
-            AWAITING_PROBED_HEAD if is_probe_ahead(&exchange) => Output::Open,
+            AWAITING_PROBED_HEAD if needs_exchange_extension(&exchange) => Output::Open,
             OutputState::Open => Output::Open,
             OutputState::Finishing => Output::Finishing,
             OutputState::Finished => Output::Finished,
@@ -71,6 +72,8 @@ impl TcpRelay {
     }
 }
 
-fn is_probe_ahead(exchange: &Option<Box<Exchange>>) -> bool {
-    exchange.as_deref().is_some_and(Exchange::is_probe_ahead)
+fn needs_exchange_extension(exchange: &Option<Box<Exchange>>) -> bool {
+    exchange.as_deref().is_some_and(|it| {
+        it.is_probe_ahead() || it.http2.as_ref().is_some_and(|filter| !filter.is_transparent())
+    })
 }

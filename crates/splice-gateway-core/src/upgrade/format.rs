@@ -59,7 +59,7 @@ pub(crate) enum OutputState {
 pub struct ExchangeState {
     pub(crate) input: ByteBuf,
     /// From release 0.2.0, the request's authority and path, which nothing reads. Later releases
-    /// write a marker as the authority if the client's half-close was probed.
+    /// write a marker as the authority if the client's half-close was probed, or it speaks HTTP/2.
     pub(crate) target: (String, String),
     pub(crate) is_head_method: bool,
     pub(crate) is_connect_method: bool,

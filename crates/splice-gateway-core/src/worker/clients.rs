@@ -24,6 +24,7 @@ use crate::{
 
 /// How long a client's reset waits for the service to take more input, before that is requested.
 const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
+const NEXT_REQUEST_DELAY: Duration = Duration::from_millis(250);
 const HALF_CLOSE_DELAY: Duration = Duration::from_secs(1);
 
 /// What the last bytes of a closing client precede.
@@ -31,8 +32,10 @@ const HALF_CLOSE_DELAY: Duration = Duration::from_secs(1);
 pub enum Linger {
     BeforeCleanClose,
     BeforeReset,
-    /// The service gets the FIN of an HTTP client whose response has begun.
+    /// The gateway probes a half-closed HTTP client whose response has begun.
     BeforeHalfClose,
+    /// The connection leaves a service that has answered, and has not closed its stream.
+    BeforeNextRequest,
 }
 
 /// The part of a client that no message needs. Its driver has the rest.
@@ -43,6 +46,8 @@ pub(super) struct Client<L> {
     pub(super) deadline: Option<Instant>,
     /// Calls of [`WorkerCore::extend_linger_timeout`] since the last progress.
     pub(super) linger_extension_count: u16,
+    /// Its HTTP response has not begun or has a known length, so a paced drain waits for it.
+    pub(super) is_awaiting_response: bool,
     /// `None` while only a later request can select it.
     pub(super) service: Option<Arc<Service>>,
     pub(super) scheme: Scheme,
@@ -75,6 +80,7 @@ impl<L: Copy> WorkerCore<L> {
             phase: Phase::Handshaking,
             deadline: None,
             linger_extension_count: 0,
+            is_awaiting_response: false,
             service: service.cloned(),
             scheme,
             address,
@@ -114,6 +120,12 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
+    pub(crate) fn set_awaiting_response(&mut self, key: ClientKey, is_awaiting_response: bool) {
+        if let Some(client) = self.clients.get_mut(key) {
+            client.is_awaiting_response = is_awaiting_response;
+        }
+    }
+
     /// Reports that an open client only waits for its last bytes to be delivered. Returns whether
     /// it has made no progress for the whole timeout.
     pub fn check_linger_timeout(
@@ -123,14 +135,17 @@ impl<L: Copy> WorkerCore<L> {
         has_progressed: bool,
     ) -> bool {
         let deadline = self.clients.get(key).and_then(|client| client.deadline);
-        if let Some(deadline) = deadline.filter(|_| !has_progressed) {
-            return deadline <= self.now;
-        }
         let timeout = match linger {
             Linger::BeforeCleanClose => self.settings.linger_timeout,
             Linger::BeforeReset => self.settings.linger_timeout.min(MAX_RESET_DELAY),
             Linger::BeforeHalfClose => HALF_CLOSE_DELAY,
+            Linger::BeforeNextRequest => NEXT_REQUEST_DELAY,
         };
+        if let Some(deadline) = deadline.filter(|_| !has_progressed)
+            && (linger != Linger::BeforeNextRequest || deadline <= self.now + timeout)
+        {
+            return deadline <= self.now;
+        }
         self.set_client_timer(key, Some(timeout));
         if let Some(client) = self.clients.get_mut(key) {
             client.linger_extension_count = 0;
@@ -224,6 +239,18 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
+    /// Returns whether a tunnel has streams besides HTTP requests that no instance has acknowledged.
+    fn has_established_clients(&self, service: ServiceKey) -> bool {
+        let backend = &self.backends[service];
+        backend.upstream.tunnel().is_some_and(|tunnel| {
+            let start = tunnel.get_unacknowledged_range().start;
+            let requests = backend.unaccepted_requests.iter();
+            let requests =
+                requests.filter(|&&(key, end)| end > start && self.clients.contains_key(key));
+            tunnel.stream_count() > requests.count()
+        })
+    }
+
     /// Returns whether the client has stopped waiting, which an overdue one always does.
     fn try_open_stream(&mut self, key: ClientKey) -> bool {
         let Some(&Client {
@@ -242,6 +269,7 @@ impl<L: Copy> WorkerCore<L> {
             return true;
         }
         let is_overdue = deadline.is_some_and(|deadline| deadline <= self.now);
+        let can_stall = is_overdue && self.has_established_clients(service);
         let backend = &mut self.backends[service];
         let tunnel_key = TunnelKey { service, reset_count: backend.reset_count };
         // While the tunnel has no link, the holder may be lost, and a takeover resets every stream.
@@ -249,10 +277,13 @@ impl<L: Copy> WorkerCore<L> {
         // link counts as none, because its holder may have exited for good.
         let has_link = backend.upstream.has_holder_link();
         let tunnel = backend.upstream.tunnel_mut();
-        let tunnel = tunnel.filter(|tunnel| has_link || (is_overdue && tunnel.stream_count() > 0));
+        let tunnel = tunnel.filter(|_| has_link || can_stall);
         let result = tunnel.map(|it| {
             it.open_stamped_stream(StreamKind::Connection(info.clone()), Some(stamp), leg)
         });
+        if matches!(result, Some(Ok(_))) && stamp.path.is_some() && !backend.is_multiplexed {
+            backend.track_request(key);
+        }
         self.mark_dirty(service);
         let reason = match result {
             Some(Ok(id)) => {
@@ -275,9 +306,7 @@ impl<L: Copy> WorkerCore<L> {
     /// Returns whether an overdue client stalls with the established clients of its service's other
     /// tunnels, as it would with those of its own.
     fn can_wait_with_other_tunnel(&self, key: ClientKey, service: ServiceKey) -> bool {
-        let has_streams = |&other: &ServiceKey| {
-            self.backends[other].upstream.tunnel().is_some_and(|tunnel| tunnel.stream_count() > 0)
-        };
+        let has_streams = |&other: &ServiceKey| self.has_established_clients(other);
         self.now < self.clients[key].start_time + self.settings.tunnel.tunnel_timeout
             && self.list_backend_keys(self.backends[service].service.id).iter().any(has_streams)
     }

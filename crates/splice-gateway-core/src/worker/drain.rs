@@ -94,12 +94,15 @@ impl<L: Copy> WorkerCore<L> {
         let client = self.clients.get(key)?;
         let Phase::Open(stream) = client.phase else { return None };
         let (leg, reason) = (client.leg, AbortReason::GatewayShutdown);
+        let is_awaiting_response = client.is_awaiting_response;
         let next_count = self.drain.check_counts.entry(key)?.or_default();
         let check_count = std::mem::replace(next_count, *next_count + 1);
         let is_overdue = check_count >= TIMEOUT_CHECK_COUNT;
         let event = if is_overdue && CHECK_INTERVAL * check_count >= self.settings.linger_timeout {
             ClientEvent::Failed(reason.into())
         } else if check_count.is_multiple_of(REPEAT_CHECK_COUNT)
+            // An instance that relays bytes cannot tell that a response is due.
+            && (is_overdue || !is_awaiting_response)
             && let Some(tunnel) = self.get_tunnel(stream.tunnel)
         {
             if is_overdue && tunnel.is_fully_open(stream.id) {

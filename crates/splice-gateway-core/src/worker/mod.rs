@@ -203,6 +203,12 @@ impl<L: Copy> WorkerCore<L> {
         deadline <= self.now || self.backends.values().all(|backend| backend.upstream.is_flushed())
     }
 
+    /// Returns the services that would lose client input if the process ended now.
+    pub fn list_undelivered_services(&mut self) -> Vec<Arc<Service>> {
+        let backends = self.backends.values_mut();
+        backends.filter_map(|it| it.has_undelivered_input().then(|| it.service.clone())).collect()
+    }
+
     /// Returns whether, since the last call, a tunnel has waited a round trip for credit.
     pub fn take_window_limited(&mut self) -> bool {
         mem::take(&mut self.is_window_limited)

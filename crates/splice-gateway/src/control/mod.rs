@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mio::Poll;
 use process_resources::ProcessResources;
 use session::{Lifecycle, Session};
@@ -77,6 +77,10 @@ pub(crate) async fn run_control_thread(
         identity,
         &polls,
     )?);
+    let public_certificates = certificates.clone();
+    data_path
+        .directory
+        .set_certificate_check(Box::new(move |host| public_certificates.covers_host(host)));
     let readiness = Readiness::default();
     let mut monitoring_task = None;
     if let Some(address) = data_path.config.metrics_address {
@@ -126,7 +130,7 @@ pub(crate) async fn run_control_thread(
     let apply_config = async |config: Config| {
         config.validate()?;
         let replacement = credentials.load_replacement(&config.credentials)?;
-        let public_certificates = Certificates::load(&config.certificates)?;
+        let public_certificates = certificates.load_replacement(&config.certificates)?;
         client.set_addresses(config.control_addresses.clone()).await?;
         session.predecessors.settings.borrow_mut().control_addresses = config.control_addresses;
         credentials.replace_with(&replacement);
@@ -149,7 +153,7 @@ pub(crate) async fn run_control_thread(
             resources.auxiliary_sockets = Default::default();
             tokio::select! {
                 () = successor.serve_remaining_connections(&session, &data_path) => {}
-                () = drain_after_signal(&mut signal, &session, &data_path) => {}
+                result = drain_after_signal(&mut signal, &session, &data_path) => result?,
             }
         }
         Ok(())
@@ -186,7 +190,7 @@ async fn serve_until_replaced(
             async { tokio::join!(predecessors.apply_reports(), predecessors.send_polls()) };
         let channel = tokio::select! {
             result = &mut follow_map => return result.map(|()| None),
-            () = &mut drain => return Ok(None),
+            result = &mut drain => return result.map(|()| None),
             _ = apply_reports => continue,
             channel = upgrade_export::wait_for_request(&resources.upgrade_listener) => channel,
         };
@@ -246,8 +250,12 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
 }
 
 /// Returns when the last client has left and its input has reached its instance, at the deadline,
-/// or at a second signal.
-async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, data_path: &DataPath) {
+/// or at a second signal. Fails if the deadline loses input.
+async fn drain_after_signal(
+    signal: &mut ShutdownSignal,
+    session: &Session,
+    data_path: &DataPath,
+) -> Result<()> {
     signal.wait().await;
     let (timeouts, connection_count) = (&data_path.config.timeouts, session.count_connections());
     tracing::info!(connection_count, timeouts.shutdown_ms, "shutting down");
@@ -255,19 +263,38 @@ async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, data
     let drain = async {
         sleep(Duration::from_millis(timeouts.shutdown_delay_ms)).await;
         session.set_lifecycle(Lifecycle::Draining);
-        loop {
-            sleep(SAMPLE_INTERVAL).await;
-            if data_path.balancer.count_connections() == 0
-                && data_path.admission.tcp_handshakes.get_count() == 0
-                && session.predecessors.is_empty()
-            {
-                break;
+        wait_until_drained(session, data_path).await;
+        // Until it is closed, a pooled connection can start another request.
+        data_path.wait_for_workers(Message::CloseIdleConnections).await;
+        wait_until_drained(session, data_path).await;
+    };
+    let is_overdue = tokio::select! {
+        result = timeout(Duration::from_millis(timeouts.shutdown_ms), drain) => result.is_err(),
+        () = signal.wait() => false,
+    };
+    ensure!(
+        !is_overdue || data_path.wait_for_workers(Message::ConfirmDelivery).await,
+        "client input has not reached its service within timeouts.shutdown_ms = {}",
+        timeouts.shutdown_ms
+    );
+    Ok(())
+}
+
+/// Waits until the gateway has no client, and the instances have acknowledged all input.
+async fn wait_until_drained(session: &Session, data_path: &DataPath) {
+    let is_empty = || {
+        data_path.balancer.count_connections() == 0
+            && data_path.admission.tcp_handshakes.get_count() == 0
+            && data_path.admission.deliveries.get_count() == 0
+            && session.predecessors.is_empty()
+    };
+    loop {
+        sleep(SAMPLE_INTERVAL).await;
+        if is_empty() {
+            data_path.flush_tunnels().await;
+            if is_empty() {
+                return;
             }
         }
-        data_path.flush_tunnels().await;
-    };
-    tokio::select! {
-        _ = timeout(Duration::from_millis(timeouts.shutdown_ms), drain) => {}
-        () = signal.wait() => {}
     }
 }

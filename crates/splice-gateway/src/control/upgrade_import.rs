@@ -117,6 +117,13 @@ impl PendingUpgrade {
 
     /// Imports the connections, which stay frozen until [`Self::commit`].
     pub(super) fn import_connections(&self, session: &Session, data_path: &DataPath) -> Result<()> {
+        // The idle HTTP connections and the handshakes follow only after the commit.
+        let descriptor_limit = data_path.admission.get_descriptor_limit();
+        ensure!(
+            self.descriptor_count < descriptor_limit,
+            "RLIMIT_NOFILE is too low for {} inherited descriptors: it leaves {descriptor_limit}",
+            self.descriptor_count
+        );
         for worker in &self.workers {
             let import = Import::Reserve(self.descriptor_count / self.workers.len());
             ensure!(worker.send(import).is_ok(), "a worker has failed");

@@ -160,7 +160,13 @@ impl Acceptor {
         let is_wildcard = listener.address.ip().is_unspecified();
         let public_address = if is_wildcard { socket.local_addr()? } else { listener.address };
         set_buffer_size(&socket, self.socket_buffer_size)?;
-        let origin = Box::new(Origin { client_address, public_address, _permit, is_reused: false });
+        let origin = Box::new(Origin {
+            client_address,
+            public_address,
+            _permit,
+            is_reused: false,
+            buffer_reservation: None,
+        });
         let step = match is_balancer {
             true => Step::Pending(Phase::ProxyHeader { socket, is_closed: false }),
             false => begin_routing(socket, public_address, &self.directory),

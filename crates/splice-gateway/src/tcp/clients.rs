@@ -12,7 +12,7 @@ use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use socket2::SockRef;
 use splice_gateway_core::{
-    Admission, ClientEvent, ClientKey, CloseReason, http::HttpBudget, relay::TcpRelay,
+    Admission, ClientEvent, ClientKey, CloseReason, Directory, http::HttpBudget, relay::TcpRelay,
 };
 use splice_io::{ReadBuffer, Ring, Stream, prefetch::prefetch_value};
 use splice_proto::tunnel;
@@ -44,6 +44,7 @@ pub(crate) struct Clients {
     read_buffer: ReadBuffer,
     pub(super) socket_buffers: SocketBuffers,
     pub(super) http_budget: HttpBudget,
+    pub(super) directory: Arc<Directory>,
     /// HTTP connections whose exchange has ended, on their way back to the handshakes.
     unrouted_connections: Vec<UnroutedConnection>,
 }
@@ -55,6 +56,7 @@ impl Clients {
         admission: Arc<Admission>,
         socket_buffers: SocketBuffers,
         http_budget: HttpBudget,
+        directory: Arc<Directory>,
     ) -> Self {
         let (table, queue, read_buffer, unrouted_connections) = Default::default();
         Self {
@@ -66,6 +68,7 @@ impl Clients {
             read_buffer,
             socket_buffers,
             http_budget,
+            directory,
             unrouted_connections,
         }
     }
@@ -219,7 +222,9 @@ impl Clients {
         let Some(Client { mut stream, mut relay, mut origin, .. }) = self.table.remove(key) else {
             return;
         };
-        self.socket_buffers.remove_client(key, stream.socket());
+        if let Some(reservation) = self.socket_buffers.remove_client(key, stream.socket()) {
+            origin.buffer_reservation = Some(reservation);
+        }
         // If the process ends, the kernel must still deliver the end of the response.
         let keep_output = |stream: &Stream| SockRef::from(stream.socket()).set_linger(None).is_ok();
         origin.is_reused = true;
@@ -228,7 +233,7 @@ impl Clients {
             let Some(reader) = reader.filter(|_| keep_output(&stream)) else { return };
             Box::new(Phase::Request(HttpConnection { stream, reader }))
         } else if let Some(response) = relay.take_failure_response(reason)
-            && stream.write(&response).is_ok_and(|len| len == response.len())
+            && stream.write_or_retain(&response).is_ok()
             && stream.finish().is_ok()
             && keep_output(&stream)
         {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use splice_gateway_core::{Destination, Lease, Match, SourcePermit};
-use splice_proto::{frame::ConnectionInfo, listen::RouteStamp};
+use splice_proto::{budget::Reservation, frame::ConnectionInfo, listen::RouteStamp};
 
 use super::{client_stream::ClientStream, handshake_steps::Phase};
 
@@ -34,6 +34,8 @@ pub(super) struct Origin {
     pub(super) _permit: SourcePermit,
     /// It has served an HTTP request, and closes without a reset until the next is routed.
     pub(super) is_reused: bool,
+    /// Backs the enlarged send queue that the last response has left.
+    pub(super) buffer_reservation: Option<Reservation>,
 }
 
 impl RoutedConnection {

@@ -96,6 +96,7 @@ impl TcpDriver {
                 admission.clone(),
                 socket_buffers,
                 resources.http_budget.clone(),
+                directory.clone(),
             ),
             worker_index,
             mailboxes: resources.mailboxes.clone(),

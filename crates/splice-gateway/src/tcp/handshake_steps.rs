@@ -1,17 +1,16 @@
 //! The steps that take one connection from its first byte to its service.
 
-use std::{
-    io::{self, ErrorKind},
-    net::SocketAddr,
-    sync::Arc,
-};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use mio::{
     event::{Event, Source},
     net::TcpStream,
 };
 use splice_api::Scheme;
-use splice_gateway_core::{CloseReason, Destination, Directory, Match, http::HttpBudget};
+use splice_gateway_core::{
+    CloseReason, Destination, Directory, Match,
+    http::{Exchange, HttpBudget},
+};
 use splice_io::{Read, Stream};
 use splice_proto::listen::Preamble;
 
@@ -50,6 +49,8 @@ pub(super) enum Phase {
     Request(HttpConnection),
     /// Discards input until the client closes, because a reset could destroy its error response.
     Rejected(Stream),
+    /// Both directions have ended, but the output may not have reached the client.
+    Closing(Stream),
 }
 
 /// The result of [`Phase::run_step`].
@@ -68,7 +69,8 @@ impl Phase {
             Self::ProxyHeader { socket, .. } | Self::Hello { socket, .. } => socket,
             Self::Tls { stream, .. }
             | Self::Request(HttpConnection { stream, .. })
-            | Self::Rejected(stream) => stream,
+            | Self::Rejected(stream)
+            | Self::Closing(stream) => stream,
         }
     }
 
@@ -79,14 +81,17 @@ impl Phase {
             }
             Self::Tls { stream, .. }
             | Self::Request(HttpConnection { stream, .. })
-            | Self::Rejected(stream) => stream.handle_event(event),
+            | Self::Rejected(stream)
+            | Self::Closing(stream) => stream.handle_event(event),
         }
     }
 
     /// Returns whether another step may advance without a new event.
     pub(super) fn has_input(&self) -> bool {
         match self {
-            Self::ProxyHeader { .. } | Self::Hello { .. } | Self::Tls { .. } => false,
+            Self::ProxyHeader { .. } | Self::Hello { .. } | Self::Tls { .. } | Self::Closing(_) => {
+                false
+            }
             Self::Request(HttpConnection { stream, reader }) => {
                 stream.is_readable() || reader.has_unparsed_bytes()
             }
@@ -94,8 +99,19 @@ impl Phase {
         }
     }
 
+    /// Returns the stream of an HTTP connection.
+    pub(super) fn get_http_stream(&self) -> Option<&Stream> {
+        match self {
+            Self::ProxyHeader { .. } | Self::Hello { .. } | Self::Tls { .. } => None,
+            Self::Request(HttpConnection { stream, .. })
+            | Self::Rejected(stream)
+            | Self::Closing(stream) => Some(stream),
+        }
+    }
+
     pub(super) fn is_idle(&self) -> bool {
-        matches!(self, Self::Request(connection) if connection.is_idle())
+        matches!(self, Self::Closing(_))
+            || matches!(self, Self::Request(connection) if connection.is_idle())
     }
 
     /// Advances a connection that dialled `address`.
@@ -119,12 +135,22 @@ impl Phase {
                     Ok(Step::Pending(Self::Request(HttpConnection::new(stream, destination))))
                 }
                 (true, Some(found)) => {
-                    Ok(Step::Complete(ClientStream::new(stream), *destination, found))
+                    let ServiceSelector { directory, http_budget, .. } = selector;
+                    let exchange = (destination.alpn.as_deref() == Some(b"h2")).then(|| {
+                        Exchange::start_http2(
+                            destination.clone(),
+                            &found.service,
+                            directory,
+                            http_budget,
+                        )
+                    });
+                    Ok(Step::Complete(ClientStream { stream, exchange }, *destination, found))
                 }
             },
             Self::Request(connection) => {
                 Ok(match connection.read_request(&selector.directory, &selector.http_budget)? {
                     Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
+                    Progress::Ended(stream) => Step::Pending(Self::Closing(stream)),
                     Progress::Routed(stream, destination, found) => {
                         Step::Complete(stream, destination, found)
                     }
@@ -133,10 +159,14 @@ impl Phase {
                     }
                 })
             }
+            Self::Closing(mut stream) => {
+                stream.check_error()?;
+                stream.flush().map(|_| Step::Pending(Self::Closing(stream)))
+            }
             Self::Rejected(mut stream) => {
                 stream.flush()?;
                 match stream.read_into(&mut [0; READ_LEN])? {
-                    Read::End => Err(ErrorKind::UnexpectedEof.into()),
+                    Read::End => Ok(Step::Pending(Self::Closing(stream))),
                     _ => Ok(Step::Pending(Self::Rejected(stream))),
                 }
             }

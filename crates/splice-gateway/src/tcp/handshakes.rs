@@ -16,6 +16,7 @@ use splice_gateway_core::{
 
 use super::{
     connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
+    delivery::{DELIVERY_CHECK_INTERVAL, Delivery},
     handshake_steps::{Phase, ServiceSelector, Step, begin_routing},
 };
 use crate::{config::Config, recorder::Recorder, token::Source};
@@ -38,6 +39,14 @@ pub(crate) struct Handshakes {
     queue: HandshakeQueue<Handshake>,
     /// A successor takes each connection as soon as it can be exported.
     has_successor: bool,
+    /// The process is about to exit, so no connection waits for another request.
+    is_stopping: bool,
+    handshake_timeout: Duration,
+    /// How long a [`Delivery`] may make no progress.
+    delivery_timeout: Duration,
+    /// The connections that have a [`Delivery`], and some that are gone.
+    delivery_keys: Vec<HandshakeKey>,
+    delivery_check_time: Option<Instant>,
 }
 
 struct Handshake {
@@ -46,6 +55,8 @@ struct Handshake {
     origin: Box<Origin>,
     /// `None` while the connection is idle.
     permit: Option<Permit>,
+    /// `None` once the client has all earlier responses.
+    delivery: Option<Delivery>,
     /// Its close is already logged.
     is_rejected: bool,
 }
@@ -69,6 +80,11 @@ impl Handshakes {
             recorder,
             queue: HandshakeQueue::new(max_count, timeout).limit_signed_count(max_signed_count),
             has_successor: false,
+            is_stopping: false,
+            handshake_timeout: timeout,
+            delivery_timeout: Duration::from_millis(config.timeouts.linger_ms).max(IDLE_TIMEOUT),
+            delivery_keys: Vec::new(),
+            delivery_check_time: None,
         }
     }
 
@@ -82,10 +98,65 @@ impl Handshakes {
     }
 
     pub(crate) fn expire_handshakes(&mut self, now: Instant) {
+        if self.delivery_check_time.take_if(|time| *time <= now).is_some() {
+            for key in std::mem::take(&mut self.delivery_keys) {
+                self.check_delivery(key, now);
+            }
+        }
         for _ in 0..MAX_EXPIRY_COUNT {
             let timer = self.queue.find_next_timer().filter(|(deadline, _)| *deadline <= now);
             let Some((_, key)) = timer else { break };
             self.fail_handshake(key, CloseReason::HandshakeTimeout, None);
+        }
+    }
+
+    /// Closes each HTTP connection that is between two requests, now and from now on.
+    pub(crate) fn close_idle_connections(&mut self, now: Instant) {
+        self.is_stopping = true;
+        for key in self.queue.list_keys() {
+            if let Some(Handshake { permit: None, delivery: None, .. }) = self.queue.get_mut(key) {
+                self.restart_timeout(key, now);
+            }
+        }
+    }
+
+    fn schedule_delivery_check(&mut self, key: HandshakeKey, now: Instant) {
+        self.queue.set_deadline(key, now + self.delivery_timeout);
+        self.delivery_keys.push(key);
+        self.delivery_check_time.get_or_insert(now + DELIVERY_CHECK_INTERVAL);
+    }
+
+    fn check_delivery(&mut self, key: HandshakeKey, now: Instant) -> Option<()> {
+        let Handshake { phase, delivery, origin, .. } = self.queue.get_mut(key)?;
+        let stream = phase.as_ref()?.get_http_stream()?;
+        let undelivered_len = stream.get_unacknowledged_len().unwrap_or(0);
+        if undelivered_len == 0 {
+            (*delivery, origin.buffer_reservation) = (None, None);
+            self.restart_timeout(key, now);
+        } else if delivery.as_mut()?.measure_stall(undelivered_len, now) < self.delivery_timeout {
+            self.schedule_delivery_check(key, now);
+        } else {
+            // It fails only on an invalid descriptor.
+            let _ = SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
+            self.recorder
+                .record_close(CloseRecord::new(CloseReason::LingerTimeout, origin.client_address));
+            self.queue.remove(key);
+        }
+        Some(())
+    }
+
+    /// Starts the timeout of an HTTP connection's phase, unless it still has a [`Delivery`].
+    fn restart_timeout(&mut self, key: HandshakeKey, now: Instant) {
+        let Some(Handshake { phase: Some(phase), delivery: None, .. }) = self.queue.get_mut(key)
+        else {
+            return;
+        };
+        if matches!(phase, Phase::Closing(_)) || (self.is_stopping && phase.is_idle()) {
+            let detail = "the client closed before its HTTP request".to_owned();
+            self.fail_handshake(key, CloseReason::HandshakeFailed, Some(detail));
+        } else {
+            let timeout = if phase.is_idle() { IDLE_TIMEOUT } else { self.handshake_timeout };
+            self.queue.set_deadline(key, now + timeout);
         }
     }
 
@@ -111,8 +182,13 @@ impl Handshakes {
         let is_rejected = matches!(*phase, Phase::Rejected(_));
         let is_proxied = matches!(*phase, Phase::ProxyHeader { .. });
         let client_ip = (!is_proxied).then(|| origin.client_address.ip());
-        let handshake = Handshake { phase: None, origin, permit: None, is_rejected };
+        let is_reused = origin.is_reused;
+        let delivery = is_reused.then(|| Delivery::new(&self.admission, now));
+        let handshake = Handshake { phase: None, origin, permit: None, delivery, is_rejected };
         let key = self.queue.insert_idle(handshake, client_ip, now + IDLE_TIMEOUT);
+        if is_reused {
+            self.schedule_delivery_check(key, now);
+        }
         let registration =
             Source::Handshake(key).register_socket(&self.registry, phase.get_source());
         self.store_phase(key, *phase, now);
@@ -137,6 +213,7 @@ impl Handshakes {
 
     pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let (deadline, _) = self.queue.find_next_timer()?;
+        let deadline = self.delivery_check_time.map_or(deadline, |time| time.min(deadline));
         Some(if self.has_due_handshakes() { now } else { deadline })
     }
 
@@ -204,8 +281,25 @@ impl Handshakes {
         let (is_idle, client_ip) = (phase.is_idle(), handshake.origin.client_address.ip());
         let has_source = !matches!(phase, Phase::ProxyHeader { .. });
         let is_signed = matches!(phase, Phase::Tls { .. });
+        let (is_http, is_closing) =
+            (phase.get_http_stream().is_some(), matches!(phase, Phase::Closing(_)));
+        let (is_reused, is_starting) =
+            (handshake.origin.is_reused, !is_idle && handshake.permit.is_none());
+        if is_reused && is_starting {
+            handshake.permit = Some(self.admission.tcp_handshakes.acquire_permit());
+        }
         if handshake.phase.insert(phase).has_input() {
             self.queue.requeue_last(key);
+        }
+        // An established connection does not compete with handshakes. The budget bounds its head.
+        if is_reused || is_closing {
+            if is_starting || is_closing {
+                self.restart_timeout(key, now);
+            }
+            return;
+        }
+        if is_http {
+            self.queue.mark_signature_unneeded(key);
         }
         let displaced = if is_idle { None } else { self.queue.start_handshake(key, now) };
         if let Some(displaced) = displaced {

@@ -9,6 +9,7 @@ mod client;
 mod client_stream;
 mod clients;
 mod connection;
+mod delivery;
 mod driver;
 mod handshake_steps;
 mod handshakes;

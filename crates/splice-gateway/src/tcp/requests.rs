@@ -16,6 +16,8 @@ pub(super) const READ_LEN: usize = 16 << 10;
 pub(super) enum Progress {
     Incomplete(HttpConnection),
     Routed(ClientStream, Destination, Match),
+    /// The client has ended its input, and the gateway its output.
+    Ended(Stream),
     /// The response is written. The text is for the log.
     Rejected(Stream, CloseReason, String),
 }
@@ -37,7 +39,7 @@ impl HttpConnection {
                 Read::Blocked => {}
                 Read::End => {
                     self.stream.finish()?;
-                    return Err(io::Error::other("the client closed before its HTTP request"));
+                    return Ok(Progress::Ended(self.stream));
                 }
             }
         }
@@ -48,8 +50,7 @@ impl HttpConnection {
                 Ok(Progress::Routed(stream, destination, found))
             }
             Err(rejection) => {
-                // A client that has left no space for this short response gets a truncated one.
-                self.stream.write(rejection.encode_response().as_bytes())?;
+                self.stream.write_or_retain(rejection.encode_response().as_bytes())?;
                 self.stream.finish()?;
                 Ok(Progress::Rejected(
                     self.stream,

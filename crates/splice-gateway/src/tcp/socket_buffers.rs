@@ -108,10 +108,15 @@ impl SocketBuffers {
         self.transfers.remove(&key);
     }
 
-    pub(super) fn remove_client(&mut self, key: ClientKey, socket: &TcpStream) {
-        if self.transfers.remove(&key).is_some() {
-            // It fails only on an invalid descriptor.
-            let _ = set_buffer_size(socket, self.base_size);
-        }
+    /// Restores the base size. The caller keeps the result until the send queue is empty.
+    pub(super) fn remove_client(
+        &mut self,
+        key: ClientKey,
+        socket: &TcpStream,
+    ) -> Option<Reservation> {
+        let transfer = self.transfers.remove(&key)?;
+        // It fails only on an invalid descriptor.
+        let _ = set_buffer_size(socket, self.base_size);
+        Some(transfer.reservation)
     }
 }

@@ -1,11 +1,11 @@
 //! Moves TCP and TLS connections to another process.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use splice_gateway_core::{
-    Admission, ClientKey, Lease, Service, StreamKey,
+    Admission, ClientKey, Directory, Lease, Service, StreamKey,
     http::{Exchange, HttpBudget, RequestReader},
     relay::TcpRelay,
     upgrade::format::{ExchangeState, RelayState, RequestReaderState},
@@ -91,6 +91,7 @@ impl Clients {
         let ClientStream { stream, exchange } = ClientStream::import_state(
             state.stream,
             &lease.service,
+            &self.directory,
             &self.http_budget,
             descriptors,
         )?;
@@ -142,6 +143,7 @@ impl TcpResources {
                 let stream = ClientStream::import_state(
                     stream,
                     &lease.service,
+                    &self.directory,
                     &self.http_budget,
                     descriptors,
                 )?;
@@ -190,21 +192,29 @@ impl Phase {
             Self::Request(HttpConnection { stream, reader }) => {
                 Stage::Request(descriptors.push_stream(stream)?, reader.export_state())
             }
-            Self::Rejected(stream) => Stage::Rejected(descriptors.push_stream(stream)?),
+            Self::Rejected(stream) | Self::Closing(stream) => {
+                Stage::Rejected(descriptors.push_stream(stream)?)
+            }
         })
     }
 }
 
 impl Origin {
     fn export_state(&self) -> OriginState {
-        let Self { client_address, public_address, is_reused, _permit: _ } = *self;
+        let Self { client_address, public_address, is_reused, .. } = *self;
         OriginState { client_address, public_address, is_reused }
     }
 
     fn import_state(state: OriginState, admission: &Admission) -> Box<Self> {
         let OriginState { client_address, public_address, is_reused } = state;
         let _permit = admission.inherit_client(client_address.ip());
-        Box::new(Self { client_address, public_address, is_reused, _permit })
+        Box::new(Self {
+            client_address,
+            public_address,
+            is_reused,
+            _permit,
+            buffer_reservation: None,
+        })
     }
 }
 
@@ -223,12 +233,17 @@ impl ClientStream {
     fn import_state(
         state: ClientStreamState,
         service: &Service,
+        directory: &Arc<Directory>,
         budget: &HttpBudget,
         descriptors: &mut ImportedDescriptors,
     ) -> Result<Self> {
+        let import_exchange = |state| {
+            Exchange::import_with_filter(state, service, directory, budget)
+                .context("the state of an HTTP/2 connection is malformed")
+        };
         Ok(Self {
             stream: descriptors.take_stream(state.stream)?,
-            exchange: state.exchange.map(|it| Exchange::import_state(it, service, budget)),
+            exchange: state.exchange.map(import_exchange).transpose()?,
         })
     }
 }

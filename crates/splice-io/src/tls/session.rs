@@ -128,6 +128,18 @@ impl Session {
         Ok(total_len - plaintext.remaining_len)
     }
 
+    /// Appends the records of `data` to the unsent output.
+    pub(crate) fn queue_data(&mut self, tcp: &mut Tcp, data: &[u8]) {
+        for chunk in data.chunks(MAX_FRAGMENT_LEN) {
+            let mut plaintext =
+                Plaintext { current: chunk, following: &[], remaining_len: chunk.len() };
+            SCRATCH.with_borrow_mut(|scratch| {
+                let len = self.records.seal_data(scratch, |buffer| plaintext.copy_prefix(buffer));
+                tcp.unsent_output.extend(&scratch[..len]);
+            });
+        }
+    }
+
     pub(crate) fn queue_close_notify(&mut self, tcp: &mut Tcp) -> io::Result<()> {
         self.check_input_error()?;
         self.records.queue_close_notify(&mut tcp.unsent_output);

@@ -39,6 +39,7 @@ impl Observation<'_> {
     pub fn check_transitions(&self, decisions: &mut Vec<Decision>) {
         for service in self.map.iter_in_transition() {
             decisions.extend(self.check_recovery(service));
+            decisions.extend(self.check_promotion(service));
             decisions.extend(self.check_replica(service));
             decisions.extend(self.check_next_replica(service));
             decisions
@@ -49,6 +50,16 @@ impl Observation<'_> {
         {
             decisions.push(Decision::StartPolicyRound { due_at_ms });
         }
+    }
+
+    fn check_promotion(&self, service: &ServiceRecord) -> Option<Decision> {
+        let fence_version = service.replication.promotion_version?;
+        let is_applied =
+            service.iter_reaching_gateways(&self.map.cluster, fence_version).all(|gateway| {
+                self.get_gateway_load(gateway)
+                    .is_some_and(|load| load.applied_version >= fence_version)
+            });
+        is_applied.then_some(Decision::ConfirmFence { service_id: service.id(), fence_version })
     }
 
     fn check_recovery(&self, service: &ServiceRecord) -> Option<Decision> {

@@ -51,6 +51,9 @@ pub(crate) struct Replication {
     /// The least epoch of a promotion. It exceeds that of every readdress, and no later move's.
     #[serde(with = "As::<Since4>")]
     pub promotion_epoch: Epoch,
+    /// The version of the last promotion, while a gateway could still reach a deposed holder.
+    #[serde(with = "As::<Since4>")]
+    pub promotion_version: Option<MapVersion>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -466,6 +469,7 @@ impl ServiceRecord {
         self.recovery.holder_fault = None;
         let replication = &mut self.replication;
         (replication.replica, replication.deposed_id) = (None, Some(source_id));
+        replication.promotion_version = cluster.is_version_4().then_some(cluster.version);
         (replication.failure_count, replication.last_failure) = (0, None);
         replication.failover_count = replication.failover_count.saturating_add(1);
         replication.add_failed_host(source_host);
@@ -475,9 +479,16 @@ impl ServiceRecord {
     /// Records that the promoted holder has restored the service.
     pub(super) fn finish_failover(&mut self, cluster: &mut Cluster) {
         if let Some(deposed_id) = self.replication.deposed_id.take() {
-            self.deactivate_instance(deposed_id, Directive::Stop);
+            self.retire_deposed_holder(deposed_id);
             cluster.record_failover_activation(&self.spec.name, self.holder_epoch);
             self.abort_grant_after_failover(cluster);
+        }
+    }
+
+    pub(super) fn retire_deposed_holder(&mut self, deposed_id: InstanceId) {
+        // Its output is gated, but it handles the input of a gateway that has the old route.
+        if self.replication.promotion_version.is_none() {
+            self.deactivate_instance(deposed_id, Directive::Stop);
         }
     }
 
@@ -488,7 +499,19 @@ impl ServiceRecord {
         }
     }
 
+    /// Records that no gateway can reach the holders that were deposed up to `version`.
+    pub(super) fn confirm_promotion(&mut self, version: MapVersion) {
+        if self.replication.promotion_version.take_if(|it| *it == version).is_none() {
+            return;
+        }
+        for instance in &mut self.instances {
+            instance.may_be_active &= instance.directive != Directive::Stop
+                || self.replication.deposed_id == Some(instance.id());
+        }
+    }
+
     pub(super) fn end_replication(&mut self) {
+        self.replication.promotion_version = None;
         self.drop_replica();
         self.drop_next_replica();
         (self.replication.deposed_id, self.replication.exited_at_ms) = (None, None);

@@ -243,8 +243,9 @@ impl ServiceRecord {
         })
     }
 
-    /// Records that no gateway can reach the generation that `fence_version` fenced.
+    /// Records that no gateway can reach what `fence_version` fenced or deposed.
     pub fn confirm_fence(&mut self, fence_version: MapVersion) {
+        self.confirm_promotion(fence_version);
         if self.recovery.fence_version == Some(fence_version) {
             self.recovery.has_unknown_instances = false;
             for instance in &mut self.instances {

@@ -682,3 +682,17 @@ fn promotion_after_silence_is_no_takeover_if_the_replica_exits_before_the_commit
     run_until_protected(&mut fleet);
     assert_eq!((fleet.get_holder("s0").instance_id, fleet.count_takeovers()), (holder_id, 0));
 }
+
+#[test]
+fn url_stays_pending_while_a_gateway_can_reach_a_deposed_holder() {
+    for (silent_nodes, expected_pending_count) in [(&["h0"][..], 0), (&["h0", "g0"], 1)] {
+        let mut fleet = create_fleet();
+        let (_, replica) = get_pair(&fleet, "s0");
+        fleet.silence_nodes(silent_nodes);
+        promote_replica(&mut fleet, replica);
+        run_until_protected(&mut fleet);
+        fleet.apply(Command::CreateService(build_spec("new", "tcp://192.0.2.1:1"))).unwrap();
+        fleet.run_for(2_000);
+        assert_eq!(fleet.get_service("new").pending_listen.len(), expected_pending_count);
+    }
+}

@@ -40,14 +40,13 @@ impl<T> Holder<T> {
         let Event::Opened { stream, kind: StreamKind::Connection(info) } = event else {
             return true;
         };
-        let stamp = postcard::take_from_bytes::<RouteStamp>(payload).map(|(stamp, _)| stamp);
-        let is_admitted = match &stamp {
-            Ok(stamp) => {
+        let is_admitted = match &RouteStamp::decode_payload(payload) {
+            Some(stamp) => {
                 self.service_id.is_none_or(|id| id == stamp.service_id)
                     && !self.refusals.is_refused(info, stamp)
             }
             // Only a test kit sends no stamp.
-            Err(_) => payload.is_empty() && self.refusals.version == MapVersion(0),
+            None => payload.is_empty() && self.refusals.version == MapVersion(0),
         };
         if !is_admitted && let Some(tunnel) = find_tunnel(&mut self.tunnels, Some(tunnel)) {
             tunnel.remove_stream(*stream, AbortReason::WrongService);

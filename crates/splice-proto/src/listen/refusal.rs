@@ -21,6 +21,17 @@ pub struct RouteStamp {
     pub name: HostName,
     /// `None` if the gateway read no request.
     pub path: Option<RoutePath>,
+    /// The TLS server name, if the request has another `name`. In the payload it follows the rest,
+    /// where earlier releases ignore it.
+    #[serde(skip)]
+    pub tls_name: Option<HostName>,
+}
+
+impl RouteStamp {
+    pub(crate) fn decode_payload(payload: &[u8]) -> Option<Self> {
+        let (stamp, rest) = postcard::take_from_bytes::<Self>(payload).ok()?;
+        Some(Self { tls_name: postcard::take_from_bytes(rest).ok().map(|(name, _)| name), ..stamp })
+    }
 }
 
 /// The clients that one service has lost, and when. A later value includes every earlier one.
@@ -101,8 +112,15 @@ impl Refusals {
             return false;
         }
         let client = Client { info, name: &stamp.name, path: stamp.path.as_ref() };
+        // The TLS server name selects the scheme and ALPN identifier, of a URL that has no path.
+        let handshake = stamp.tls_name.as_ref().map(|name| Client { info, name, path: None });
+        let is_covered = |entry: &Refusal| {
+            let is_root = entry.url.as_ref().is_some_and(|url| url.path.is_root());
+            entry.covers(&client)
+                || handshake.as_ref().is_some_and(|it| is_root && entry.covers(it))
+        };
         map_version < self.min_map_version
-            || self.entries.iter().any(|entry| map_version < entry.version && entry.covers(&client))
+            || self.entries.iter().any(|entry| map_version < entry.version && is_covered(entry))
     }
 
     /// Replaces the oldest entry by something that refuses at least as much.

@@ -139,6 +139,7 @@ impl Client {
             map_version: MapVersion(map_version as u64),
             name: HostName::new(self.name),
             path: protocol.has_requests().then(|| RoutePath::new(&self.spell_path())),
+            tls_name: None,
         };
         Some((service, info, stamp))
     }

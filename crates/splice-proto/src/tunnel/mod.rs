@@ -186,6 +186,7 @@ impl<T> Tunnel<T> {
         let (mut encoded, mut payload) = (Vec::with_capacity(128), Vec::new());
         if let Some(stamp) = stamp {
             append_encoded(stamp, &mut payload);
+            stamp.tls_name.iter().for_each(|name| append_encoded(name, &mut payload));
         }
         Message::Logged(Frame::Open { stream: id, credit: window.take_credit(), kind })
             .encode(&payload, &mut encoded);
@@ -254,6 +255,11 @@ impl<T> Tunnel<T> {
     /// Returns how many more streams the budget can back with the smallest window.
     pub fn count_available_windows(&self) -> usize {
         self.settings.budget.base_windows.available() / MIN_BASE_WINDOW
+    }
+
+    /// Returns the log positions of the frames that the peer has not acknowledged.
+    pub fn get_unacknowledged_range(&self) -> std::ops::Range<u64> {
+        self.writer.log.start()..self.writer.log.end()
     }
 
     /// Returns whether dropping the tunnel loses nothing.

@@ -37,6 +37,7 @@ fn is_delivered(fixture: &mut Fixture, port: u16, stamp: Option<(u128, u64)>) ->
         map_version: MapVersion(map_version),
         name: HostName::default(),
         path: None,
+        tls_name: Some(HostName::new("tls.test")),
     });
     let (tunnel, kind) = (fixture.gateway_tunnel(), StreamKind::Connection(Box::new(info)));
     let stream = tunnel.open_stamped_stream(kind, stamp.as_ref(), ()).unwrap();
@@ -99,4 +100,16 @@ fn relayed_deletion_ends_the_instance_unless_its_gateway_is_removed() {
         assert_ne!(is_delivered(&mut fixture, 80, Some((1, 4))), is_applied);
         assert_eq!(fixture.actions.contains(&(0, Action::Exit(ExitReason::Fenced))), is_applied);
     }
+}
+
+#[test]
+fn lost_tls_server_name_is_refused_whatever_the_request_names() {
+    let (mut fixture, mut refusals) = (Fixture::new(), Refusals::default());
+    for url in ["tls://0.0.0.0:80?server_name=tls.test", "tls://0.0.0.0:81?server_name=other.test"]
+    {
+        refusals.add_loss(MapVersion(5), Some(&url.parse().unwrap()), &[]);
+    }
+    relay_refusals(&mut fixture, &refusals);
+    assert!(!is_delivered(&mut fixture, 80, Some((1, 4))));
+    assert!(is_delivered(&mut fixture, 81, Some((1, 4))));
 }

@@ -244,3 +244,49 @@ fn traffic_is_reported_once_and_only_for_a_service_with_clients() {
     drop(lease);
     assert_eq!(service.take_traffic(), None);
 }
+
+#[test]
+fn unacknowledged_request_does_not_count_as_an_established_client() {
+    for has_established_client in [false, true] {
+        let mut fixture = Fixture::new();
+        let service = fixture.create_service(1, 1);
+        let first = fixture.connect_client(&service);
+        fixture.expect_stream(first);
+        if !has_established_client {
+            fixture.core.close_client(first, CloseReason::Finished, None);
+        }
+        fixture.advance_time(1);
+        let mut destination =
+            crate::Destination::from_address(splice_api::Scheme::Ws, ([192, 0, 2, 1], 1).into());
+        destination.path = Some(Default::default());
+        let (key, info) = (
+            fixture.start_handshake(&service),
+            destination.describe_connection(destination.address),
+        );
+        fixture.core.open_client(key, &service, info.into(), destination.create_stamp(service.id));
+        fixture.is_reachable = false;
+        fixture.expect_stream(key);
+        let later_key = fixture.connect_client(&service);
+        fixture.advance_time(CONNECT_TIMEOUT_S + 2);
+        assert_eq!(fixture.take_events(key), []);
+        let is_refused = fixture.take_events(later_key) == [Failed(CloseReason::ConnectTimeout)];
+        assert_eq!(is_refused, !has_established_client);
+    }
+}
+
+#[test]
+fn input_without_a_link_is_undelivered_until_its_acknowledgement() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let key = fixture.connect_client(&service);
+    let stream = fixture.expect_stream(key);
+    fixture.is_reachable = false;
+    fixture.advance_time(1);
+    assert!(fixture.core.list_undelivered_services().is_empty());
+    fixture.send_data(stream, b"input");
+    assert_eq!(fixture.core.list_undelivered_services().len(), 1);
+    fixture.is_reachable = true;
+    fixture.advance_time(10);
+    fixture.core.close_client(key, CloseReason::Finished, None);
+    assert!(fixture.core.list_undelivered_services().is_empty());
+}

@@ -1,0 +1,354 @@
+//! Keeps the requests for other services out of an HTTP/2 connection.
+//!
+//! A browser reuses a connection for every name that its certificate covers (RFC 9113, section
+//! 9.1.1). The gateway answers such a request with status 421, after which the browser dials the
+//! name itself. Until the first of them, every byte passes unchanged.
+
+use std::{
+    io::{self, ErrorKind, IoSlice},
+    mem,
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::ServiceId;
+
+use super::hpack::{Decoder, Field, MAX_BLOCK_LEN, encode_literals};
+use crate::{Destination, Directory, relay::ClientSocket};
+
+pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const FRAME_HEADER_LEN: usize = 9;
+/// Every peer accepts a frame with this much payload.
+const MAX_PAYLOAD_LEN: usize = 16 << 10;
+/// Parsing pauses while this much input waits for the service, because literals expand a block.
+const MAX_ACCEPTED_LEN: usize = 32 << 10;
+/// A connection fails at a further misdirected request.
+const MAX_REFUSED_COUNT: usize = 1024;
+/// `:status: 421`, which leaves the client's dynamic table unchanged.
+pub(super) const MISDIRECTED_BLOCK: &[u8] = b"\x08\x03421";
+
+pub(super) const DATA: u8 = 0;
+pub(super) const HEADERS: u8 = 1;
+pub(super) const RST_STREAM: u8 = 3;
+pub(super) const PUSH_PROMISE: u8 = 5;
+pub(super) const WINDOW_UPDATE: u8 = 8;
+pub(super) const CONTINUATION: u8 = 9;
+
+pub(super) const END_STREAM: u8 = 0x01;
+pub(super) const END_HEADERS: u8 = 0x04;
+const PADDED: u8 = 0x08;
+const PRIORITY: u8 = 0x20;
+const PRIORITY_LEN: usize = 5;
+
+pub(crate) struct Http2Filter {
+    pub(super) directory: Arc<Directory>,
+    pub(super) service_id: ServiceId,
+    pub(super) state: Http2State,
+}
+
+/// Its serialized form is positional, and other versions read it.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Http2State {
+    /// How much of [`PREFACE`] has arrived.
+    preface_len: usize,
+    /// The client has sent something else, so it does not speak HTTP/2.
+    is_other_protocol: bool,
+    /// Client bytes that are neither accepted nor dropped yet.
+    pub(super) unparsed: Vec<u8>,
+    /// The complete frames of the header block at the start of `unparsed`.
+    scanned_len: usize,
+    /// What remains of the client's current frame, which is no part of a header block.
+    remaining_len: usize,
+    is_dropping: bool,
+    decoder: Decoder,
+    last_stream_id: u32,
+    /// In ascending order. With any, the service's dynamic table differs from the client's.
+    refused_streams: Vec<u32>,
+    /// The gateway's own frames, which wait for the end of the service's current one.
+    replies: Vec<u8>,
+    /// The length of the dropped DATA frames whose credit is not in `replies` yet.
+    dropped_len: u32,
+    output: OutputPosition,
+}
+
+/// Where the service's output is, as far as the socket has accepted it.
+#[derive(Default, Serialize, Deserialize)]
+struct OutputPosition {
+    partial_header: Vec<u8>,
+    remaining_len: usize,
+    /// False before the service's first frame, and inside a header block.
+    allows_other_frame: bool,
+    is_finished: bool,
+}
+
+struct FrameHeader {
+    payload_len: usize,
+    kind: u8,
+    flags: u8,
+    stream_id: u32,
+}
+
+impl Http2Filter {
+    /// Returns whether the service could continue the connection without the filter.
+    pub(crate) fn is_transparent(&self) -> bool {
+        self.state.refused_streams.is_empty()
+    }
+
+    pub(super) fn get_held_len(&self) -> usize {
+        let Http2State { unparsed, replies, refused_streams, decoder, .. } = &self.state;
+        let buffered_len = unparsed.capacity() + replies.capacity();
+        buffered_len + size_of_val(&refused_streams[..]) + decoder.get_excess_size()
+    }
+
+    /// Appends the unparsed input that the service may see to `accepted`. `destination` is what the
+    /// client dialled.
+    pub(super) fn filter_input(
+        &mut self,
+        destination: &Destination,
+        accepted: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let (unparsed, mut offset) = (mem::take(&mut self.state.unparsed), 0);
+        while offset < unparsed.len()
+            && accepted.len() < MAX_ACCEPTED_LEN
+            && let Some(len) = self.parse_step(&unparsed[offset..], destination, accepted)?
+        {
+            offset += len;
+        }
+        self.state.unparsed = if offset == 0 { unparsed } else { unparsed[offset..].to_vec() };
+        Ok(())
+    }
+
+    /// Writes a prefix of the service's `slices`, and returns its length.
+    pub(super) fn write_output(
+        &mut self,
+        socket: &mut impl ClientSocket,
+        slices: &[IoSlice],
+    ) -> io::Result<usize> {
+        if !self.write_replies(socket)? {
+            return Ok(0);
+        }
+        let Http2State { output, replies, dropped_len, .. } = &mut self.state;
+        let written_len = match slices.first() {
+            Some(slice) if !replies.is_empty() || *dropped_len > 0 => {
+                socket.write(&[IoSlice::new(&slice[..slice.len().min(output.get_step_len())])])?
+            }
+            _ => socket.write(slices)?,
+        };
+        slices.iter().fold(written_len, |len, slice| {
+            output.consume_bytes(&slice[..len.min(slice.len())]);
+            len.saturating_sub(slice.len())
+        });
+        Ok(written_len)
+    }
+
+    /// Returns false if the socket has not accepted all of the gateway's frames that are due.
+    pub(super) fn write_replies(&mut self, socket: &mut impl ClientSocket) -> io::Result<bool> {
+        let Http2State { output, replies, dropped_len, .. } = &mut self.state;
+        while output.is_between_frames() && (!replies.is_empty() || *dropped_len > 0) {
+            if replies.is_empty() {
+                append_frame(replies, WINDOW_UPDATE, 0, 0, &mem::take(dropped_len).to_be_bytes());
+            }
+            *replies = replies[socket.write(&[IoSlice::new(replies)])?..].to_vec();
+            if !replies.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) fn finish_output(&mut self) {
+        self.state.output.is_finished = true;
+    }
+
+    /// Returns how much of `input` it has consumed, or `None` if it needs more.
+    fn parse_step(
+        &mut self,
+        input: &[u8],
+        destination: &Destination,
+        accepted: &mut Vec<u8>,
+    ) -> io::Result<Option<usize>> {
+        let state = &mut self.state;
+        let len = if state.is_other_protocol {
+            input.len()
+        } else if state.preface_len < PREFACE.len() {
+            state.is_other_protocol = input[0] != PREFACE[state.preface_len];
+            state.preface_len += 1;
+            1
+        } else {
+            if state.remaining_len == 0 {
+                let Some(header) = parse_header(input) else { return Ok(None) };
+                if header.kind == HEADERS {
+                    return self.parse_block(input, header, destination, accepted);
+                }
+                state.remaining_len = FRAME_HEADER_LEN + header.payload_len;
+                state.is_dropping = state.refused_streams.binary_search(&header.stream_id).is_ok();
+                if state.is_dropping && header.kind == DATA {
+                    state.dropped_len = state.dropped_len.saturating_add(header.payload_len as u32);
+                }
+            }
+            let len = input.len().min(state.remaining_len);
+            state.remaining_len -= len;
+            len
+        };
+        if !state.is_dropping {
+            accepted.extend(&input[..len]);
+        }
+        Ok(Some(len))
+    }
+
+    /// Consumes the header block that starts with the frame `first`, once `input` has all of it.
+    fn parse_block(
+        &mut self,
+        input: &[u8],
+        first: FrameHeader,
+        destination: &Destination,
+        accepted: &mut Vec<u8>,
+    ) -> io::Result<Option<usize>> {
+        let Some(frames) = self.state.find_block(input, first.stream_id)? else { return Ok(None) };
+        let (priority, fields) = (self.state.decode_frames(frames))
+            .ok_or_else(|| create_error("an HTTP/2 header block is malformed or too large"))?;
+        let (id, is_ended) = (first.stream_id, first.flags & END_STREAM != 0);
+        if id > self.state.last_stream_id {
+            self.state.last_stream_id = id;
+            if self.is_misdirected(&fields, destination) {
+                self.state.refuse_stream(id, is_ended)?;
+            }
+        }
+        if self.is_transparent() {
+            accepted.extend(frames);
+        } else if self.state.refused_streams.binary_search(&id).is_err() {
+            let payload = [priority, &encode_literals(&fields)].concat();
+            let (mut kind, mut flags) = (HEADERS, first.flags & (END_STREAM | PRIORITY));
+            let mut chunks = payload.chunks(MAX_PAYLOAD_LEN);
+            while let Some(chunk) = chunks.next() {
+                let end_flag = if chunks.len() == 0 { END_HEADERS } else { 0 };
+                append_frame(accepted, kind, flags | end_flag, id, chunk);
+                (kind, flags) = (CONTINUATION, 0);
+            }
+        }
+        Ok(Some(frames.len()))
+    }
+
+    fn is_misdirected(&self, fields: &[Field], destination: &Destination) -> bool {
+        let find_value = |name: &str| {
+            let (_, value) = fields.iter().find(|field| field.0 == name.as_bytes())?;
+            Some(String::from_utf8_lossy(value))
+        };
+        let authority = find_value(":authority").or_else(|| find_value("host")).unwrap_or_default();
+        let path = find_value(":path").unwrap_or_default();
+        self.directory.is_misdirected(destination, self.service_id, &authority, &path)
+    }
+}
+
+impl Http2State {
+    /// Returns the frames of the header block at the start of `input`, if it is complete.
+    fn find_block<'a>(&mut self, input: &'a [u8], stream_id: u32) -> io::Result<Option<&'a [u8]>> {
+        while let Some(header) = input.get(self.scanned_len..).and_then(parse_header) {
+            let end = self.scanned_len + FRAME_HEADER_LEN + header.payload_len;
+            if self.scanned_len > 0 && (header.kind, header.stream_id) != (CONTINUATION, stream_id)
+            {
+                return Err(create_error("another frame interrupts an HTTP/2 header block"));
+            } else if end > MAX_BLOCK_LEN {
+                return Err(create_error("an HTTP/2 header block exceeds 256 KiB"));
+            } else if end > input.len() {
+                break;
+            } else if header.flags & END_HEADERS != 0 {
+                self.scanned_len = 0;
+                return Ok(Some(&input[..end]));
+            }
+            self.scanned_len = end;
+        }
+        Ok(None)
+    }
+
+    /// Returns the priority fields and the header fields of a complete block.
+    fn decode_frames<'a>(&mut self, mut frames: &'a [u8]) -> Option<(&'a [u8], Vec<Field>)> {
+        let (mut priority, mut block) = (&[][..], Vec::new());
+        while let Some(header) = parse_header(frames) {
+            let frame = frames.split_off(..FRAME_HEADER_LEN + header.payload_len)?;
+            let mut payload = &frame[FRAME_HEADER_LEN..];
+            if header.kind == HEADERS && header.flags & PADDED != 0 {
+                let padding_len = usize::from(*payload.split_off_first()?);
+                payload = &payload[..payload.len().checked_sub(padding_len)?];
+            }
+            if header.kind == HEADERS && header.flags & PRIORITY != 0 {
+                priority = payload.split_off(..PRIORITY_LEN)?;
+            }
+            block.extend(payload);
+        }
+        Some((priority, self.decoder.decode_block(&block)?))
+    }
+
+    fn refuse_stream(&mut self, id: u32, is_ended: bool) -> io::Result<()> {
+        if self.refused_streams.len() >= MAX_REFUSED_COUNT {
+            return Err(create_error("too many HTTP/2 requests name another service"));
+        }
+        self.refused_streams.push(id);
+        append_frame(&mut self.replies, HEADERS, END_STREAM | END_HEADERS, id, MISDIRECTED_BLOCK);
+        if !is_ended {
+            // NO_ERROR stops the upload, and leaves the response valid (RFC 9113, section 8.1).
+            append_frame(&mut self.replies, RST_STREAM, 0, id, &[0; 4]);
+        }
+        Ok(())
+    }
+}
+
+impl OutputPosition {
+    fn is_between_frames(&self) -> bool {
+        self.allows_other_frame
+            && !self.is_finished
+            && self.remaining_len == 0
+            && self.partial_header.is_empty()
+    }
+
+    /// Returns the distance to the end of the current frame header or payload.
+    fn get_step_len(&self) -> usize {
+        match self.remaining_len {
+            0 => FRAME_HEADER_LEN.saturating_sub(self.partial_header.len()),
+            len => len,
+        }
+    }
+
+    fn consume_bytes(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let (step, rest) = bytes.split_at(bytes.len().min(self.get_step_len()));
+            bytes = rest;
+            if self.remaining_len > 0 {
+                self.remaining_len -= step.len();
+                continue;
+            }
+            self.partial_header.extend(step);
+            if let Some(FrameHeader { payload_len, kind, flags, .. }) =
+                parse_header(&self.partial_header)
+            {
+                self.partial_header.clear();
+                self.remaining_len = payload_len;
+                self.allows_other_frame = !matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION)
+                    || flags & END_HEADERS != 0;
+            }
+        }
+    }
+}
+
+fn parse_header(input: &[u8]) -> Option<FrameHeader> {
+    let (&[high, middle, low, kind, flags], rest) = input.split_first_chunk()?;
+    let payload_len = u32::from_be_bytes([0, high, middle, low]) as usize;
+    let stream_id = u32::from_be_bytes(*rest.first_chunk()?) & (u32::MAX >> 1);
+    Some(FrameHeader { payload_len, kind, flags, stream_id })
+}
+
+pub(super) fn append_frame(
+    output: &mut Vec<u8>,
+    kind: u8,
+    flags: u8,
+    stream_id: u32,
+    payload: &[u8],
+) {
+    output.extend(&(payload.len() as u32).to_be_bytes()[1..]);
+    output.extend([kind, flags].into_iter().chain(stream_id.to_be_bytes()));
+    output.extend(payload);
+}
+
+pub(super) fn create_error(message: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, message)
+}
