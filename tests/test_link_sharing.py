@@ -21,7 +21,8 @@ from ledger_load import run_clients
 from quic_client import LedgerStream, QuicClient
 from scripted_client import SMALL_CLUSTER_OPTIONS
 
-PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice")
+# The last release whose instances share no link.
+PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY.with_name("release-0.2.0") / "target/debug/splice")
 
 
 @pytest.fixture
