@@ -94,6 +94,11 @@ async def remind_later() -> None:
     await asyncio.sleep(3600)
 
 
+async def start_reminder(_: object) -> Response:
+    history.append(asyncio.create_task(remind_later()))
+    return Response()
+
+
 async def run_statements(websocket: WebSocket) -> None:
     await websocket.accept()
     async for text in websocket.iter_text():
@@ -145,7 +150,10 @@ CONFIGURATION_PATH = Path(os.environ.get("CONFIGURATION_PATH", ""))
 endpoints = (run_statements, watch_history, show_id, count_in_session, number_client)
 routes = [WebSocketRoute(f"/{it.__name__}", it) for it in endpoints]
 relayed_response = Response("body", headers={"Transfer-Encoding": "chunked"})
-app = Starlette(routes=[*routes, Route("/relay", relayed_response)], lifespan=run_lifespan)
+app = Starlette(
+    routes=[*routes, Route("/relay", relayed_response), Route("/remind", start_reminder)],
+    lifespan=run_lifespan,
+)
 app.state.bonus = 1
 
 if __name__ == "__main__":

@@ -22,11 +22,17 @@ class ExpressionService(Service):
 
     def evaluate_expression(self, expression: Message, stream: int = 0) -> Any:
         scope = {"stream": stream, "increment_count": self.increment_count}
+        scope["report_count"] = self.report_count
         return eval(expression, MODULES | vars(self) | scope)
 
     async def increment_count(self, delay_s: float = 0) -> None:
         await asyncio.sleep(delay_s)
         self.state.count += 1
+
+    async def report_count(self, stream: int, expected_count: int) -> None:
+        while self.state.count < expected_count:
+            await asyncio.sleep(0.05)
+        self.context.send(stream, f"{self.state.count}\n")
 
     async def send_ticks(self) -> None:
         while True:
@@ -43,6 +49,9 @@ class ExpressionService(Service):
 
     def handle_message(self, stream: int, message: Message) -> Any:
         return self.evaluate_expression(message, stream)
+
+    def handle_data(self, stream: int, data: bytes) -> Any:
+        return self.evaluate_expression(data, stream) if data[1:] else self.increment_count(2)
 
     def handle_close(self, stream: int, reason: CloseReason) -> None:
         self.close_reasons.append(reason)

@@ -94,7 +94,6 @@ def test_failed_shutdown_after_a_move_unwinds_no_endpoint(tmp_path: Path) -> Non
     [
         ("/run_statements", "jobs.put('job')", "the state of its SimpleQueue cannot move"),
         ("/run_statements", "add_line()", "the cached results of `get_room`"),
-        ("/run_statements", "asyncio.create_task(remind_later())", "remind_later is unfinished"),
         ("/show_id", "", "variable `client_id`"),
         ("/count_in_session", "", "variable `session.tally.count`"),
     ],
@@ -105,6 +104,14 @@ def test_loss_refuses_the_move(path: str, message: str, cause: str) -> None:
         pytest.raises(MoveError, match=cause),
     ):
         tester.send_message(tester.connect_websocket(path), message)
+
+
+def test_unrelated_activation_hook_does_not_excuse_a_lost_task() -> None:
+    with (
+        ServiceTester(COMMAND, compares_output=False) as tester,
+        pytest.raises(MoveError, match="remind_later is unfinished"),
+    ):
+        tester.send_request("GET", "/remind")
 
 
 def test_change_of_a_large_table_by_a_library_after_the_scan_moves() -> None:

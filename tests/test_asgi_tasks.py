@@ -120,6 +120,21 @@ def test_move_waits_for_a_message_that_a_task_has_taken(endpoint: Endpoint) -> N
     assert client.messages == ["a", "b"]
 
 
+def test_consumer_that_sleeps_after_a_timeout_moves() -> None:
+    async def poll_queue(queue: asyncio.Queue[str]) -> None:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(queue.get(), 0.01)
+            await asyncio.sleep(LONG_DELAY_S)
+
+    async def start_slowly(websocket: WebSocket) -> None:
+        await asyncio.sleep(0.1)
+        await queue_messages(websocket)
+
+    with serve_with_worker(start_slowly, poll_queue) as tester:
+        assert tester.connect_websocket().status == 101
+
+
 def test_move_waits_for_a_slow_start() -> None:
     async def greet_slowly(websocket: WebSocket) -> None:
         await websocket.accept()
@@ -219,6 +234,9 @@ def test_library_task_with_a_callback_runs_only_in_the_holder() -> None:
 def test_startup_and_shutdown_may_wait_for_a_lifespan_loop() -> None:
     events = []
 
+    async def record_shutdown() -> None:
+        events.append("shutdown")
+
     @contextlib.asynccontextmanager
     async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
         async def run_loop() -> None:
@@ -231,8 +249,7 @@ def test_startup_and_shutdown_may_wait_for_a_lifespan_loop() -> None:
         await is_ready.wait()
         yield
         is_stopping.set()
-        await task
-        events.append("shutdown")
+        await asyncio.gather(task, record_shutdown())
 
     with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
         assert events == ["shutdown"]

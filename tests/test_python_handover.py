@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -94,6 +95,41 @@ def test_forced_move_waits_for_a_young_handler() -> None:
         await instance.request_answer(Event.FREEZE, {})
 
     assert run_scenario(Slow, force_move) == [(Command.SEND_BINARY, 1, b"a")]
+
+
+def test_forced_snapshot_falls_between_calls(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("splice_sdk._awaiting.MAX_ITERATION_COUNT", 4)
+    debts = set()
+
+    class Bank(Echo):
+        debt = 0
+
+        def snapshot(self) -> bytes:
+            debts.add(self.debt)
+            return b""
+
+        async def transfer_money(self) -> None:
+            self.debt = 1
+            await asyncio.sleep(0)
+            self.debt = 0
+
+        async def run_transfers(self) -> None:
+            for gap in itertools.cycle(range(1, 8)):
+                await self.context.call(self.transfer_money)
+                for _ in range(gap):
+                    await asyncio.sleep(0)
+
+        def handle_activate(self, instance: object) -> None:
+            self.task = asyncio.create_task(self.run_transfers())
+
+    async def force_moves(instance: LocalInstance) -> None:
+        for _ in range(50):
+            await instance.copy_parts(Event.PREPARE, 1)
+            await instance.request_answer(Event.FREEZE, {})
+            await instance.send_event(Event.RESUME)
+
+    run_scenario(Bank, force_moves)
+    assert debts == {0}
 
 
 def test_only_a_handler_that_awaits_an_event_is_overtaken_by_writable(

@@ -12,6 +12,7 @@ from websockets import ConnectionClosed
 from websockets.sync.client import connect
 
 from cluster import Cluster, wait_until
+from quic_client import QuicClient
 from sidecar_commands import build_python_command, wrap_in_sidecar
 from test_failover import SERVICE, wait_for_protection
 from test_libraries import TIMEOUT_S, Service
@@ -86,3 +87,14 @@ def test_forced_move_answers_the_largest_waiting_requests_with_503(cluster: Clus
         cluster.run_command("move", "polls", "--force")
         client.send("answer")
         assert [poll.recv(12) for poll in polls] == [b"HTTP/1.1 503", b"HTTP/1.1 200"]
+
+
+def test_burst_of_short_streams_waits_for_slow_handlers(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("library_service.py"))
+    port = cluster.create_service("burst", "quic", command=wrap_in_sidecar(command))["quic"]
+    client = QuicClient(cluster, (cluster.gateways[0].public_ip, port))
+    reply_stream = client.open_stream()
+    client.quic.send_stream_data(reply_stream, b"report_count(stream, 1500)")
+    for _ in range(1500):
+        client.quic.send_stream_data(client.open_stream(True), b"+", True)
+    assert client.read_line(reply_stream).strip() == b"1500"

@@ -27,6 +27,11 @@ impl Context {
         self.table.close_statuses.get(&connection.0)
     }
 
+    /// Returns whether the client has sent QUIC's `STOP_SENDING`, after which output is discarded.
+    pub fn is_output_stopped(&self, stream: StreamId) -> bool {
+        self.table.streams.get(&stream).is_some_and(|state| state.stop_code.is_some())
+    }
+
     pub(super) fn receive_finish(&mut self, service: &mut impl Service, id: u64) {
         match self.table.streams.get_mut(&StreamId(id)) {
             Some(state) if state.input_state == InputState::Open => {

@@ -124,7 +124,7 @@ pub(super) fn apply_command(
         }
         Command::RequestWritable => {
             if context.stream_info(stream).is_some() {
-                Event::Writable.encode(id, &[], &mut answers.events);
+                Event::Writable.encode(id, encode_writable(context, stream), &mut answers.events);
             }
         }
         Command::RequestStatus => {
@@ -166,6 +166,11 @@ pub(super) fn apply_command(
         }
     }
     Ok(())
+}
+
+/// Returns the payload of `Writable`, which tells a sender that its output is discarded.
+pub(super) fn encode_writable(context: &Context, stream: StreamId) -> &'static [u8] {
+    if context.is_output_stopped(stream) { &[1] } else { &[] }
 }
 
 #[derive(Deserialize)]

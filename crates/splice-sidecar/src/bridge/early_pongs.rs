@@ -24,7 +24,7 @@ impl Bridge {
             if busy_ids.contains(&stream.0) {
                 streams.push(stream);
             } else {
-                self.closed_streams.handle_stream_pong(stream);
+                self.closed_streams.handle_stream_pong(context, stream);
             }
         }
         for stream in streams {

@@ -31,7 +31,7 @@ use splice_sdk::{
 use self::{
     channel::Channel,
     closed_streams::ClosedStreams,
-    commands::{PendingAnswers, apply_command},
+    commands::{PendingAnswers, apply_command, encode_writable},
     descriptions::{describe_close, describe_stream},
     event_window::{EventWindow, OPEN_BYTES},
     frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
@@ -148,7 +148,7 @@ impl Bridge {
             if reply == Reply::Pong && id == 0 {
                 self.closed_streams.handle_batch_pong();
                 for client in self.window.handle_pong(context.now()) {
-                    context.set_client_paused(client, false);
+                    context.set_client_paused(client, self.closed_streams.is_paused(client));
                 }
                 context.set_input_paused(is_congested || self.window.is_full());
                 return Ok(true);
@@ -159,7 +159,7 @@ impl Bridge {
                 if self.requests.is_checkpoint_pending() && context.stream_info(stream).is_none() {
                     self.early_pongs.push(stream);
                 } else {
-                    self.closed_streams.handle_stream_pong(stream);
+                    self.closed_streams.handle_stream_pong(context, stream);
                 }
                 return Ok(true);
             }
@@ -218,7 +218,13 @@ impl Bridge {
         self.record_event(context, context.client_id(stream), payload.len());
     }
 
-    fn push_close_event(&mut self, event: Event, stream: StreamId, payload: &Value) {
+    fn push_close_event(
+        &mut self,
+        context: &mut Context,
+        event: Event,
+        stream: StreamId,
+        payload: &Value,
+    ) {
         self.answers.writable_requests.remove(&stream);
         self.answers.opens.remove(&stream);
         self.window.remove_client(ClientId(stream.0));
@@ -227,7 +233,7 @@ impl Bridge {
             return self.closed_streams.remove_stream(stream);
         }
         self.push_json_event(event, stream.0, payload);
-        if self.closed_streams.record_close(stream, usage.used_bytes, usage.is_held) {
+        if self.closed_streams.record_close(context, stream, usage.used_bytes, usage.is_held) {
             self.channel.push_event(Event::Ping, stream.0, &[]);
         }
     }
@@ -360,8 +366,8 @@ impl Service for Bridge {
         self.dispatch_request(context, stream, request)
     }
 
-    fn handle_http_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
-        self.push_close_event(Event::HttpClose, stream, &describe_close(reason, None));
+    fn handle_http_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.push_close_event(context, Event::HttpClose, stream, &describe_close(reason, None));
     }
 
     fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
@@ -405,12 +411,12 @@ impl Service for Bridge {
 
     fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
         let payload = describe_close(reason, context.stream_close_status(stream));
-        self.push_close_event(Event::Close, stream, &payload);
+        self.push_close_event(context, Event::Close, stream, &payload);
     }
 
-    fn handle_writable(&mut self, _: &mut Context, stream: StreamId) {
+    fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {
         if self.answers.writable_requests.remove(&stream) {
-            self.channel.push_event(Event::Writable, stream.0, &[]);
+            self.channel.push_event(Event::Writable, stream.0, encode_writable(context, stream));
         }
     }
 

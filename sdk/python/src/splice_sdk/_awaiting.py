@@ -2,7 +2,8 @@
 
 import asyncio
 import inspect
-from collections.abc import Awaitable
+import sys
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from ._state import InstanceState, logger
@@ -51,9 +52,16 @@ async def resolve_result(result: object, name: str | None) -> Any:
     return result
 
 
+async def call_after(task: "asyncio.Task[Any]", function: Callable[[], object]) -> object:
+    await asyncio.wait([task])
+    return function()
+
+
 def raise_if_cancelled() -> None:
-    """Tell the cancellation of the current task from an error in service code."""
-    if (task := asyncio.current_task()) and task.cancelling():
+    """In an `except` block, tell the current task's cancellation from an error in service code."""
+    # Python 3.11's `TaskGroup` leaves `cancelling` set after a child's error.
+    is_cancellation = isinstance(sys.exception(), asyncio.CancelledError)
+    if is_cancellation and (task := asyncio.current_task()) and task.cancelling():
         raise asyncio.CancelledError
 
 

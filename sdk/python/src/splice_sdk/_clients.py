@@ -2,11 +2,9 @@
 
 import asyncio
 import json
-from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import Any
 
-from ._awaiting import get_awaitable, resolve_result
+from ._awaiting import call_after, get_awaitable, resolve_result
 from ._context import Context
 from ._encoding import encode_frame
 from ._frames import Event, Reply
@@ -29,13 +27,12 @@ class ClientEvents:
     def __init__(self, service: Service, context: Context, state: InstanceState) -> None:
         self._service = service
         self._context = context
-        self._stream_connections: dict[int, int] = {}
+        # The streams that opened on a connection that the service had closed. They run no handler.
+        self._refused_streams: set[int] = set()
         # By connection: its unfinished open handler, and the tasks of its closed streams.
         self._opening_tasks: dict[int, asyncio.Task[object]] = {}
         self._closing_tasks: dict[int, set[asyncio.Task[None]]] = {}
-        self._http = HttpEvents(
-            service, context, state, lambda stream: self.scheduler.fail_stream(stream)
-        )
+        self._http = HttpEvents(service, context, state)
         handlers: dict[int, Handler] = {
             Event.WEBSOCKET_UPGRADE: partial(self._http.handle_request, Event.WEBSOCKET_UPGRADE),
             Event.HTTP_REQUEST: partial(self._http.handle_request, Event.HTTP_REQUEST),
@@ -58,7 +55,7 @@ class ClientEvents:
         # These go to `scheduler` with their id as the key. The others need `dispatch_event`.
         self.direct_events = frozenset(handlers)
         handlers |= {
-            Event.CLOSE: lambda stream, reason: service.handle_close(stream, json.loads(reason)),
+            Event.CLOSE: self._handle_close,
             Event.STREAM_OPENED: lambda stream, token: service.handle_stream_opened(
                 stream or None, int.from_bytes(token, "little")
             ),
@@ -77,8 +74,9 @@ class ClientEvents:
             case Event.STREAM_OPENED:
                 self.scheduler.schedule_event(frame_id or FAILED_OPEN_KEY, event, frame_id, payload)
             case Event.CLOSE:
+                connection = self.scheduler.stream_connections.get(frame_id, UNKNOWN_CONNECTION)
                 self.scheduler.schedule_event(frame_id, event, frame_id, payload)
-                self._track_closing_stream(frame_id)
+                self._track_closing_stream(frame_id, connection)
             case Event.CONNECTION_CLOSE:
                 tasks = [
                     *self._closing_tasks.pop(frame_id, ()),
@@ -96,16 +94,32 @@ class ClientEvents:
         return task
 
     def _handle_open(self, stream: int, payload: bytes) -> object:
-        self._http.end_request(stream)
         info = json.loads(payload)
-        if connection := info["connection"]:
-            self._stream_connections[stream] = connection
-            if task := self._opening_tasks.get(connection):
-                return call_after(task, lambda: self._service.handle_open(stream, info))
-        return self._service.handle_open(stream, info)
+        if not (connection := info["connection"]):
+            return self._http.call_after_request(
+                stream, partial(self._service.handle_open, stream, info)
+            )
+        self.scheduler.stream_connections[stream] = connection
+        task = self._opening_tasks.get(connection)
 
-    def _track_closing_stream(self, stream: int) -> None:
-        connection = self._stream_connections.pop(stream, UNKNOWN_CONNECTION)
+        def open_unless_refused() -> object:
+            if task and (task.cancelled() or task.exception()):
+                self.scheduler.closed_ids.add(connection)
+            if connection not in self.scheduler.closed_ids:
+                return self._service.handle_open(stream, info)
+            self._refused_streams.add(stream)
+            return None
+
+        return call_after(task, open_unless_refused) if task else open_unless_refused()
+
+    def _handle_close(self, stream: int, reason: bytes) -> object:
+        self.scheduler.stream_connections.pop(stream, None)
+        if stream not in self._refused_streams:
+            return self._service.handle_close(stream, json.loads(reason))
+        self._refused_streams.remove(stream)
+        return None
+
+    def _track_closing_stream(self, stream: int, connection: int) -> None:
         if (task := self.scheduler.get_task(stream)) is None:
             return
         tasks = self._closing_tasks.setdefault(connection, set())
@@ -118,8 +132,3 @@ class ClientEvents:
                 MAX_CLOSING_STREAM_COUNT,
             )
             self._context.close_connection(connection)
-
-
-async def call_after(prerequisite: Awaitable[Any], function: Callable[[], object]) -> object:
-    await prerequisite
-    return function()

@@ -89,11 +89,13 @@ class Context:
     ) -> None:
         """Upgrade a request. The service may send at once, and `handle_open` follows."""
         self._send_command(Command.RESPOND, stream, encode_response_head(101, headers, subprotocol))
+        self._state.end_request(stream)
 
     def respond(self, stream: int, status: int, body: Payload = b"", headers: Headers = ()) -> None:
         """Answer a request, or refuse an upgrade. A second answer has no effect."""
         head = encode_response_head(check_status(status), headers)
         self._send_command(Command.RESPOND, stream, head + encode_payload(body))
+        self._state.end_request(stream)
 
     def start_response(self, stream: int, status: int, headers: Headers = ()) -> None:
         """Send the head of a response. `send` adds to its body, and `finish` ends it."""
@@ -124,22 +126,27 @@ class Context:
     def interrupt(self, stream: int) -> None:
         """End a stream that blocks a forced move: with status 1012 or 503, or else by a reset."""
         self._send_command(Command.INTERRUPT, stream)
+        self._record_close(stream)
 
     def finish(self, stream: int) -> None:
         """Half-close after all output. Input still arrives."""
         self._send_command(Command.FINISH, stream)
+        self._state.end_request(stream)
 
     def close(self, stream: int) -> None:
         """Finish the stream and discard its further input."""
         self._send_command(Command.CLOSE, stream)
+        self._record_close(stream)
 
     def close_websocket(self, stream: int, code: int, reason: str = "") -> None:
         """Close with a WebSocket status code. `reason` is truncated to 123 bytes."""
         self._send_command(Command.CLOSE_WEBSOCKET, stream, encode_close_status(code, reason))
+        self._record_close(stream)
 
     def reset(self, stream: int, code: int = 0) -> None:
         """Abort both directions."""
         self._send_command(Command.RESET, stream, encode_error_code(code))
+        self._record_close(stream)
 
     def pause_reading(self, stream: int) -> None:
         """Hold the stream's input at the client. Events already in flight still arrive."""
@@ -174,10 +181,12 @@ class Context:
     def close_connection(self, connection: int, code: int = 0) -> None:
         """Abort a QUIC connection and its streams."""
         self._send_command(Command.CLOSE_CONNECTION, connection, encode_error_code(code))
+        self._record_close(connection)
 
     def finish_service(self) -> None:
         """Close every client cleanly after its output, and have the service deleted."""
         self._send_command(Command.FINISH_SERVICE, 0)
+        self._state.is_finishing = True
         if self._state.is_active:
             self._state.drain_output()  # The caller may exit at once.
 
@@ -195,6 +204,10 @@ class Context:
             self._state.record_operation()
         if self._state.dirty_parts is not None:
             self._state.dirty_parts[key] = None
+
+    def _record_close(self, closed_id: int) -> None:
+        self._state.end_request(closed_id)
+        self._state.discard_input(closed_id)
 
     def _send_command(self, command: Command, frame_id: int, payload: Payload = b"") -> None:
         self._state.send_command(encode_frame(command, frame_id, payload))

@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable
 from functools import partial
 
-from ._awaiting import SERVICE_ERRORS, get_awaitable
+from ._awaiting import SERVICE_ERRORS, call_after, get_awaitable
 from ._context import Context
 from ._encoding import encode_frame
 from ._frames import Event
@@ -14,17 +14,10 @@ from ._state import InstanceState
 
 
 class HttpEvents:
-    def __init__(
-        self,
-        service: Service,
-        context: Context,
-        state: InstanceState,
-        fail_stream: Callable[[int], None],
-    ) -> None:
+    def __init__(self, service: Service, context: Context, state: InstanceState) -> None:
         self._service = service
         self._context = context
         self._state = state
-        self._fail_stream = fail_stream
 
     def handle_request(self, event: Event, stream: int, payload: bytes) -> object:
         """Return what the stream's later events must wait for, if anything."""
@@ -50,17 +43,18 @@ class HttpEvents:
         return handler.unblocked.wait()
 
     def handle_close(self, stream: int, reason: bytes) -> object:
-        self.end_request(stream)
-        return self._service.handle_http_close(stream, json.loads(reason))
+        handle_close = partial(self._service.handle_http_close, stream, json.loads(reason))
+        return self.call_after_request(stream, handle_close)
 
-    def end_request(self, stream: int) -> None:
-        if handler := self._state.request_handlers.get(stream):
-            handler.end_request()
+    def call_after_request(self, stream: int, function: Callable[[], object]) -> object:
+        """End the request on `stream`, and call `function` once its handler has finished."""
+        self._state.end_request(stream)
+        handler = self._state.request_handlers.get(stream)
+        if not handler or handler.task.done():
+            return function()
+        return call_after(handler.task, function)
 
     def _fail_request(self, stream: int) -> None:
         """The sidecar applies the status if the request is unanswered, and otherwise the reset."""
         self._context.respond(stream, 500)
-        if self._state.request_handlers[stream].frame:
-            self._fail_stream(stream)
-        else:
-            self._context.reset(stream)
+        self._context.reset(stream)

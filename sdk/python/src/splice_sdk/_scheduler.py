@@ -13,6 +13,7 @@ from ._awaiting import (
     is_waiting_for_event,
     resolve_result,
 )
+from ._closed_ids import ClosedIds
 from ._encoding import encode_error_code, encode_frame
 from ._frames import HEADER, Command, Event
 from ._state import Hold, InstanceState, logger
@@ -60,8 +61,9 @@ class Scheduler:
         self._state = state
         self._handlers = handlers
         self._queues: dict[int, EventQueue] = {}
-        # Streams and connections that were reset for an error. Their input is discarded.
-        self._failed_keys: set[int] = set()
+        self.stream_connections: dict[int, int] = {}
+        self.closed_ids = ClosedIds(lambda it: it in self._queues or it in self._delayed_closes)
+        state.discard_input = self.closed_ids.add
         # By connection: a close that waits for the handlers of its streams, and its task.
         self._delayed_closes: dict[int, tuple[bytes, asyncio.Task[None]]] = {}
         self._resumed = asyncio.Event()
@@ -102,7 +104,7 @@ class Scheduler:
     def fail_stream(self, key: int, command: Command = Command.RESET) -> None:
         """Abort a stream or connection with `command`, and discard its input until its close."""
         if self._state.is_active:
-            self._failed_keys.add(key)
+            self.closed_ids.add(key)
             self._state.send_command(encode_frame(command, key, encode_error_code(0)))
 
     def suspend_queues(self) -> None:
@@ -117,11 +119,15 @@ class Scheduler:
         # No hold exists now, so each unfinished request handler is in `wait_restartable`.
         handlers = self._state.request_handlers.values()
         frames = [handler.frame for handler in handlers if not handler.task.done()]
-        for queue in self._queues.values():
+        for key, queue in self._queues.items():
             while (Event.PING, b"") in queue.events:
                 queue.events.remove((Event.PING, b""))
                 self._handlers[Event.PING](queue.frame_id, b"")
-            frames += (encode_frame(event, queue.frame_id, data) for event, data in queue.events)
+            frames += (
+                encode_frame(event, queue.frame_id, data)
+                for event, data in queue.events
+                if not self._is_discarded(key, event)
+            )
         # A connection's close must follow the events of its streams.
         frames.sort(key=lambda frame: HEADER.unpack_from(frame)[1] == Event.CONNECTION_CLOSE)
         for connection, (reason, _) in self._delayed_closes.items():
@@ -142,7 +148,7 @@ class Scheduler:
         if key in self._state.request_handlers:
             return  # The queue waits for that handler, which has its own hold.
         if key > 0:
-            self._failed_keys.add(key)
+            self.closed_ids.add(key)
             self._state.send_command(encode_frame(Command.INTERRUPT, key))
         queue.is_interrupted = True
         queue.task.cancel()
@@ -180,11 +186,11 @@ class Scheduler:
     def _call_handler(
         self, key: int, event: int, frame_id: int, payload: bytes
     ) -> Awaitable[object] | None:
-        if key in self._failed_keys:
-            if event in INPUT_EVENTS:
+        if self.closed_ids or self._state.is_finishing:
+            if self._is_discarded(key, event):
                 return None
             if event in CLOSE_EVENTS:
-                self._failed_keys.remove(key)
+                self.closed_ids.discard(key)
         try:
             result = self._handlers[event](frame_id, payload)
             return None if result is None else get_awaitable(result)
@@ -205,7 +211,7 @@ class Scheduler:
                 else:
                     self._handle_error(key, event, frame_id)
             queue.is_interrupted = False
-            while queue.events and self._is_suspended(key):
+            while queue.events and not self._resumed.is_set():
                 hold.release()
                 await self._resumed.wait()
             if not queue.events:
@@ -218,9 +224,10 @@ class Scheduler:
         del self._queues[key]
         hold.release()
 
-    def _is_suspended(self, key: int) -> bool:
-        # The target would not know to discard the input of a failed stream.
-        return not self._resumed.is_set() and key not in self._failed_keys
+    def _is_discarded(self, key: int, event: int) -> bool:
+        """Return whether `event` is input that the service has refused by a close."""
+        is_closed = key in self.closed_ids or self.stream_connections.get(key) in self.closed_ids
+        return event in INPUT_EVENTS and (is_closed or self._state.is_finishing)
 
     def _handle_error(self, key: int, event: int, frame_id: int) -> None:
         logger.exception("the service failed on %s with id %d", Event(event).name, frame_id)

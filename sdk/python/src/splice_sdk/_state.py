@@ -33,6 +33,9 @@ class InstanceState:
         self.write_frame = write_frame
         # Blocks until the sidecar's socket has taken every frame.
         self.drain_output: Callable[[], None] = lambda: None
+        # Gets each stream or connection that the service closes.
+        self.discard_input: Callable[[int], None] = lambda _: None
+        self.is_finishing = False
         self.is_active = False
         self.has_stopped = False
         # Whether an inactive service's commands raise an error instead of being deferred.
@@ -66,6 +69,10 @@ class InstanceState:
         if len(self._deferred_commands) > MAX_DEFERRED_BYTES:
             raise NotActiveError(f"deferred commands exceed {MAX_DEFERRED_BYTES} bytes")
         self._deferred_commands += frame
+
+    def end_request(self, stream: int) -> None:
+        if handler := self.request_handlers.get(stream):
+            handler.end_request()
 
     def record_operation(self) -> None:
         self.check_thread()

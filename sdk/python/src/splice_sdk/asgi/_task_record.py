@@ -47,37 +47,46 @@ class TaskRecord:
     uses_call: bool = False
     # What it has last yielded, and the kind of that wait.
     future: Any = None
+    children: list["asyncio.Future[Any]"] = field(default_factory=list)
     wait: Wait = Wait.EVENT
     # Whether a restart repeats the code that has created it, and the code that it runs now.
     is_from_setup: bool = True
     is_in_setup: bool = True
     # It awaits in a loop that may never end.
     is_loop: bool = False
-    # It has waited for an item. Wherever else it waits, it has one that cannot move.
+    # It has waited for an item, and its last such wait has given it one, which cannot move.
     is_consumer: bool = False
+    has_item: bool = False
     # One of its iterations has held the move. Those of many such tasks would always overlap, so it
     # starts no further one in the pause.
     has_long_steps: bool = False
     is_between_steps: bool = False
     # The adapter has cancelled it after a move.
     is_abandoned: bool = False
+    was_cancelled: bool = False
     _first_values: dict[str, str | None] = field(default_factory=dict)
+
+    def end_item_wait(self, error: BaseException | None) -> None:
+        """A wait that has timed out gives no item."""
+        has_result = not self.children or any(it.done() for it in self.children)
+        self.has_item, self.wait = has_result and not error, Wait.WORK
 
     def should_hold(self, frames: list[FrameType]) -> bool:
         """Call it with the current `wait`. It also sets the cause of `hold`."""
         self.is_consumer |= self.wait is Wait.ITEM
         has_input_wait = self.wait in (Wait.MESSAGE, Wait.ITEM)
         if self.holds_only_items:
-            return self.is_consumer and not has_input_wait
+            return self.has_item and not has_input_wait
         work = self._find_unfinished_work(frames)
         self.hold.cause = f"{self.description}, which {work}," if work else self.description
         if not work and (self.uses_call or has_input_wait or self._has_stream_cursor(frames)):
             return False
         if work or self.wait is Wait.WORK:
-            self.has_long_steps = True
+            # A handler that the pause waits for may need the next step of a shared task.
+            self.has_long_steps |= self.has_sent or self.owner.stream != 0
             return True
         delay_s = frames[-1].f_locals["delay"] if is_sleeping(frames) else 0
-        return self.is_consumer or bool(delay_s < self.deadline - monotonic())
+        return self.has_item or bool(delay_s < self.deadline - monotonic())
 
     def _has_stream_cursor(self, frames: list[FrameType]) -> bool:
         """A Redis stream is read from a position that the caller keeps."""

@@ -129,7 +129,7 @@ class Tasks:
             (record, name)
             for task, record in (self.records | self.endpoint_records).items()
             if record.is_tracked and record.is_between_steps
-            if (name := find_unread_queue(list_frames(task.get_coro())))
+            if (name := find_unread_queue(list_frames(task.get_coro()), record.is_consumer))
         ]
 
     def needs_background_tasks(self, task: "asyncio.Task[Any]") -> bool:
@@ -177,7 +177,7 @@ class Tasks:
         code = find_application_code(coroutine)
         if not code and is_lifespan(owner):
             code = find_callback_code(coroutine)
-        if not code:
+        if not code or self._instance.has_stopped:  # A shutdown may need new tasks.
             return asyncio.Task(coroutine, **options)
         if self.feeds:
             self.feeds.check_caller(code)
@@ -237,6 +237,8 @@ class Tasks:
                     yield from event.wait().__await__()
                 except asyncio.CancelledError as cancellation:
                     error = cancellation
+            if record.wait is Wait.ITEM:
+                record.end_item_wait(error)
             try:
                 future = coroutine.throw(error) if error else coroutine.send(None)
             except StopIteration as end:
@@ -271,8 +273,10 @@ class Tasks:
         """Return whether `task` runs although this process does not have the current state."""
         owner = record.owner
         if self._instance.has_stopped:
-            # `asgi.run` exits without unwinding a connection's code. Other callers must cancel it.
-            return bool(task.cancelling()) and not (self.feeds and owner.stream)
+            if self.feeds:  # `asgi.run` exits without unwinding a connection's code.
+                return bool(task.cancelling()) and not owner.stream
+            record.was_cancelled |= bool(task.cancelling())
+            return record.was_cancelled
         if task not in self.records:
             return not self.has_snapshot
         if self.is_starting:
@@ -288,7 +292,8 @@ class Tasks:
         record.wait = classify_wait(frames, record.future, self._classify_child)
         is_held = record.should_hold(frames)
         record.is_between_steps = not is_held and is_sleeping(frames)
-        has_children = bool(list_awaited_futures(frames, record.future))
+        record.children = list_awaited_futures(frames, record.future)
+        has_children = bool(record.children)
         if record.is_in_setup:
             is_input = record.wait in (Wait.MESSAGE, Wait.ITEM)
             is_event = record.wait is Wait.EVENT and not has_children

@@ -100,10 +100,11 @@ def is_starting_endpoint(frames: list[FrameType]) -> bool:
     return is_delayed or any(it.is_guarded for it in list_awaits(frames))
 
 
-def find_unread_queue(frames: list[FrameType]) -> str | None:
+def find_unread_queue(frames: list[FrameType], is_consumer: bool) -> str | None:
     """Return a local variable with a queue that the code polls, unless that is empty."""
     for frame in frames:
-        if "get_nowait" in frame.f_code.co_names and is_application_file(frame.f_code.co_filename):
+        is_polling = is_consumer or "get_nowait" in frame.f_code.co_names
+        if is_polling and is_application_file(frame.f_code.co_filename):
             for name, value in frame.f_locals.items():
                 if isinstance(value, asyncio.Queue) and not value.empty():
                     return name

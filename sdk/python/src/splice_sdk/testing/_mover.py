@@ -41,6 +41,8 @@ class Mover:
         if event:
             await source.send_event(*event)
             await run_queued_callbacks()
+            # A part that an unfinished handler has marked is copied before its change.
+            await source.request_answer(Event.COPY, parts)
         if self._fails_over:
             snapshot = (await source.request_answer(Event.CHECKPOINT, parts)).payload
             commands = source.take_commands()
