@@ -226,6 +226,7 @@ export class Context {
   markDirty(key: number): void {
     if (!this.isActive) this.state.recordInactiveOperation();
     this.state.dirtyParts?.add(key);
+    this.state.replicaDirtyParts?.add(key);
   }
 
   #sendCommand(

@@ -19,6 +19,7 @@ export class Dispatcher {
   #clients: ClientEvents;
   #target: Target;
   #source?: Source;
+  #replicaSource?: Source;
 
   constructor(
     private readonly service: Service,
@@ -47,14 +48,16 @@ export class Dispatcher {
       case Event.Activate:
         return this.#handleActivate(parseJson(payload));
       case Event.Track:
-        this.#endHandover();
-        if (id === 1) this.#scheduleStep(type, 0);
-        return;
-      case Event.Prepare:
+        this.#replicaSource?.abortMove();
+        this.#replicaSource = undefined;
+        return id === 1 ? this.#scheduleReplicaStep(type) : undefined;
+      case Event.Checkpoint:
+        return this.#scheduleReplicaStep(type);
       case Event.Copy:
+        return this.#source ? this.#scheduleStep(type, id) : this.#scheduleReplicaStep(type);
+      case Event.Prepare:
       case Event.Drain:
       case Event.Freeze:
-      case Event.Checkpoint:
         return this.#scheduleStep(type, id);
       case Event.Resume:
         return this.#handleResume();
@@ -65,12 +68,18 @@ export class Dispatcher {
 
   stopService(): void {
     this.#source?.cancelSteps();
+    this.#replicaSource?.cancelSteps();
     this.state.setPhase("stopped");
   }
 
   #scheduleStep(type: Event, id: number): undefined {
-    this.#source ??= new Source(this.service, this.state, this.#clients.scheduler);
+    this.#source ??= new Source(this.service, this.state, this.#clients.scheduler, false);
     this.#source.scheduleStep(type, id);
+  }
+
+  #scheduleReplicaStep(type: Event): undefined {
+    this.#replicaSource ??= new Source(this.service, this.state, this.#clients.scheduler, true);
+    this.#replicaSource.scheduleStep(type, 0);
   }
 
   #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {

@@ -6,6 +6,7 @@ export const ANSWERS_REQUESTS_FLAG = 2;
 export const RECEIVES_PINGS_FLAG = 4;
 export const ANSWERS_PINGS_FLAG = 8;
 export const ANSWERS_CHECKPOINTS_FLAG = 16;
+export const CHECKPOINTS_DURING_MOVES_FLAG = 32;
 
 /** The type of a frame from the sidecar to the service. */
 export enum Event {

@@ -10,6 +10,7 @@ import {
   ANSWERS_PINGS_FLAG,
   ANSWERS_REQUESTS_FLAG,
   ANSWERS_UPGRADES_FLAG,
+  CHECKPOINTS_DURING_MOVES_FLAG,
   Command,
   PROTOCOL_VERSION,
   RECEIVES_PINGS_FLAG,
@@ -65,7 +66,7 @@ function sendHello(service: Service, { writer, subscriptions }: InstanceState): 
     (service.handleHttpRequest ? ANSWERS_REQUESTS_FLAG : 0) |
     (service.handlePing || service.handlePong ? RECEIVES_PINGS_FLAG : 0) |
     (settings.answersPings ? ANSWERS_PINGS_FLAG : 0) |
-    (refusesReplicas ? 0 : ANSWERS_CHECKPOINTS_FLAG);
+    (refusesReplicas ? 0 : ANSWERS_CHECKPOINTS_FLAG | CHECKPOINTS_DURING_MOVES_FLAG);
   const json = JSON.stringify({
     message_limit_bytes: settings.messageLimitBytes,
     request_body_limit_bytes: settings.requestBodyLimitBytes,

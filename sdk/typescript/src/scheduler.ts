@@ -100,14 +100,17 @@ export class Scheduler {
     this.#resumeCallbacks ??= [];
   }
 
-  /** Queues new requests until `resumeQueues`, so that overlapping ones cannot block a move. */
+  /** Queues new requests until `resumeRequests`, so that overlapping ones cannot block a move. */
   suspendRequests(): void {
     this.#requestCallbacks ??= [];
   }
 
-  resumeQueues(): void {
+  resumeRequests(): void {
     for (const resume of this.#requestCallbacks ?? []) resume();
     this.#requestCallbacks = undefined;
+  }
+
+  resumeQueues(): void {
     for (const resume of this.#resumeCallbacks ?? []) resume();
     this.#resumeCallbacks = undefined;
   }

@@ -23,6 +23,7 @@ export class Source {
   #controller = new AbortController();
   #lastStep = Promise.resolve();
   #unansweredCount = 0;
+  #isCheckpointRunning = false;
   /** The first failure of this move. Every later request is answered with it. */
   #failure?: Failure;
   #move: MoveInfo = { isForced: false, signal: this.#controller.signal };
@@ -31,7 +32,12 @@ export class Source {
     private readonly service: Service,
     private readonly state: InstanceState,
     private readonly scheduler: Scheduler,
+    private readonly isForReplica: boolean,
   ) {}
+
+  get #dirtyPartsField(): "dirtyParts" | "replicaDirtyParts" {
+    return this.isForReplica ? "replicaDirtyParts" : "dirtyParts";
+  }
 
   scheduleStep(type: Event, id: number): void {
     const { signal } = this.#controller;
@@ -45,12 +51,9 @@ export class Source {
         if (!signal.aborted) this.#failure = reportFailure(error);
       }
       if (this.#failure !== undefined && needsAnswer && !signal.aborted) {
-        this.#sendAnswer(this.#failure[0], 0, this.#failure[1]);
+        this.#sendAnswer(this.#failure[0], Number(this.isForReplica), this.#failure[1]);
       }
-      if (type === Event.Checkpoint && !signal.aborted) {
-        this.state.activateService();
-        this.scheduler.resumeQueues();
-      }
+      if (type === Event.Checkpoint && !signal.aborted) this.#resumeService();
     });
   }
 
@@ -60,8 +63,19 @@ export class Source {
     if (this.#unansweredCount > 0 && holdCount > 0) {
       console.warn(`the move was aborted with ${holdCount} handlers or holds unfinished`);
     }
-    while (this.#unansweredCount > 0) this.#sendAnswer(Reply.Failed, 0, "the move was aborted");
+    // The end of the replication must not thaw a service that a move has frozen.
+    const shouldResume = !this.isForReplica || this.#isCheckpointRunning;
+    while (this.#unansweredCount > 0)
+      this.#sendAnswer(Reply.Failed, Number(this.isForReplica), "the move was aborted");
     this.cancelSteps();
+    this.state[this.#dirtyPartsField] = undefined;
+    if (!this.isForReplica) this.scheduler.resumeRequests();
+    if (shouldResume) this.#resumeService();
+  }
+
+  #resumeService(): void {
+    this.#isCheckpointRunning = false;
+    this.state.activateService();
     this.scheduler.resumeQueues();
   }
 
@@ -79,11 +93,12 @@ export class Source {
       case Event.Freeze:
         return this.#freezeService();
       case Event.Checkpoint:
+        this.#isCheckpointRunning = true;
         this.scheduler.suspendQueues();
         return callWhenIdle(this.state, () => this.#sendSnapshot(), this.#move.signal);
     }
     await this.#copyParts(SLICE_BYTES, SLICE_DURATION_MS);
-    this.#sendAnswer(Reply.Copied, this.state.dirtyParts?.size ?? 0);
+    this.#sendAnswer(Reply.Copied, this.state[this.#dirtyPartsField]?.size ?? 0);
   }
 
   /** Waits for the work that is running now. What starts later is expected to fit in the pause. */
@@ -133,7 +148,7 @@ export class Source {
 
   async #markAllPartsDirty(): Promise<void> {
     const dirtyParts = new Set<number>();
-    this.state.dirtyParts = dirtyParts;
+    this.state[this.#dirtyPartsField] = dirtyParts;
     for (const subscription of this.state.subscriptions.values()) {
       await subscription.prepareSource(this.#move.isForced);
       dirtyParts.add(SUBSCRIPTIONS_PART_KEY);
@@ -145,7 +160,7 @@ export class Source {
   }
 
   async #copyParts(limitBytes: number, limitMs: number): Promise<void> {
-    const { dirtyParts = new Set(), writer } = this.state;
+    const { [this.#dirtyPartsField]: dirtyParts = new Set<number>(), writer } = this.state;
     const deadline = performance.now() + limitMs;
     let copiedBytes = 0;
     let remainingCount = dirtyParts.size;

@@ -19,6 +19,8 @@ export class InstanceState {
   rejectsCommands = false;
   /** The parts that the target lacks, oldest first. Undefined while no move or replica needs them. */
   dirtyParts?: Set<number>;
+  /** The parts that the replica lacks, if there is one. */
+  replicaDirtyParts?: Set<number>;
   /** Commands and `markDirty` calls while inactive. Each is evidence of a state change. */
   inactiveOperationCount = 0;
   readonly holds = new Holds(() => this.#wakeWaiters());

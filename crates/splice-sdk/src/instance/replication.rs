@@ -224,7 +224,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if self.replication.next_replica.is_none() || self.has_replica() {
             return Ok(());
         }
-        let can_start = self.is_delivering() && self.source.is_none();
+        let can_start = self.is_delivering()
+            && self.source.is_none()
+            && !self.move_protection.is_abort_deferred;
         let Some(replica) = self.replication.next_replica.take_if(|_| can_start) else {
             return Ok(());
         };

@@ -16,6 +16,7 @@ const ANSWERS_REQUESTS_FLAG: u64 = 2;
 const GETS_PINGS_FLAG: u64 = 4;
 const ANSWERS_PINGS_FLAG: u64 = 8;
 const CHECKPOINTS_FLAG: u64 = 16;
+const CHECKPOINTS_DURING_MOVES_FLAG: u64 = 32;
 const REPLICA_REFUSAL: &str = "its program takes no checkpoints: only the Rust, Python and TypeScript \
  libraries do, without an adapter or a moved subscription";
 /// Leaves room in a frame for the head of a request.
@@ -86,6 +87,7 @@ impl Hello {
         if !self.has_flag(CHECKPOINTS_FLAG) {
             options.replica_refusal = Some(REPLICA_REFUSAL.into());
         }
+        options.checkpoints_during_moves = self.has_flag(CHECKPOINTS_DURING_MOVES_FLAG);
         if self.has_flag(ANSWERS_PINGS_FLAG) {
             options.ping_handling = PingHandling::Manual;
         } else if self.has_flag(GETS_PINGS_FLAG) {

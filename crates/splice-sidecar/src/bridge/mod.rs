@@ -55,6 +55,8 @@ pub(crate) struct Bridge {
     requests: Requests,
     hello: Hello,
     preparation: Preparation,
+    /// `Prepare` was sent, and `Resume` has not followed.
+    is_moving: bool,
     has_write_interest: bool,
     freeze_timeout: Duration,
     /// Set while `Checkpoint` is unanswered.
@@ -99,6 +101,7 @@ impl Bridge {
             requests,
             hello,
             preparation: Preparation::default(),
+            is_moving: false,
             freeze_timeout: options.freeze_timeout,
             has_write_interest: true,
             checkpoint_deadline: None,
@@ -163,10 +166,13 @@ impl Bridge {
                 }
                 return Ok(true);
             }
-            if self.requests.handle_reply(reply, payload)? {
+            if self.requests.handle_reply(reply, id, payload)? {
+                let part = (reply == Reply::Part).then_some(payload);
                 match reply {
-                    Reply::Part => context.copy_part(id, Some(payload)),
-                    Reply::PartRemoved => context.copy_part(id, None),
+                    Reply::Part | Reply::PartRemoved if self.requests.is_checkpoint_pending() => {
+                        context.copy_replica_part(id, part)
+                    }
+                    Reply::Part | Reply::PartRemoved => context.copy_part(id, part),
                     Reply::Copied => self.preparation.has_converged = context.end_copy_slice(id),
                     _ => {}
                 }
@@ -468,6 +474,7 @@ impl Service for Bridge {
             &[],
         );
         self.preparation = Preparation::new(has_version_3);
+        self.is_moving = true;
     }
 
     fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
@@ -488,26 +495,34 @@ impl Service for Bridge {
 
     fn handle_abort(&mut self, _: &mut Context) {
         self.channel.push_event(Event::Resume, 0, &[]);
+        self.is_moving = false;
         self.requests.record_resumption();
         self.send_answers();
     }
 
     fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
         self.channel.push_event(Event::Track, is_on.into(), &[]);
-        (self.preparation, self.checkpoint_deadline) = (Preparation::new(false), None);
-        self.requests.record_resumption();
+        self.checkpoint_deadline = None;
+        if self.is_moving {
+            self.requests.cancel_checkpoint();
+        } else {
+            self.preparation = Preparation::new(false);
+            self.requests.record_resumption();
+        }
         self.send_answers();
     }
 
     fn poll_checkpoint(&mut self, context: &mut Context) -> Poll<Result> {
-        self.send_request(Event::Checkpoint, &[]);
+        if self.requests.start_checkpoint() {
+            self.channel.push_event(Event::Checkpoint, 0, &[]);
+        }
         let timeout = CHECKPOINT_TIMEOUT.max(self.freeze_timeout);
         if *self.checkpoint_deadline.get_or_insert(context.now() + timeout) <= context.now() {
             return Poll::Ready(Err(
                 format!("its handlers have not finished in {timeout:?}").into()
             ));
         }
-        self.snapshot = ready!(self.requests.poll_answer())?;
+        self.snapshot = ready!(self.requests.poll_checkpoint())?;
         self.checkpoint_deadline = None;
         Poll::Ready(Ok(()))
     }

@@ -19,11 +19,12 @@ pub(super) struct Requests {
     is_active: bool,
     /// `Freeze` was sent, and `Resume` has not followed.
     is_paused: bool,
-    /// The request that the service has yet to answer.
+    /// The request other than `Checkpoint` that the service has yet to answer.
     pending: Option<Event>,
     /// Kept until the SDK polls for it.
     answer: Option<Answer>,
-    has_checkpoint: bool,
+    is_checkpoint_pending: bool,
+    checkpoint_answer: Option<Answer>,
     /// Requests of aborted moves that the service has yet to answer. Those answers are ignored.
     stale_request_count: usize,
 }
@@ -36,24 +37,43 @@ impl Requests {
 
     /// Returns whether an event sent now would reach an active service.
     pub fn accepts_events(&self) -> bool {
-        self.is_active && !self.is_paused && !self.is_checkpoint_pending() && !self.has_checkpoint
+        self.is_active && !self.is_paused && !self.is_checkpoint_pending() && !self.has_checkpoint()
     }
 
     /// Returns whether the answer to `Checkpoint` waits for the SDK. The service has gone on, and
     /// its later frames must not get into that checkpoint.
     pub fn has_checkpoint(&self) -> bool {
-        self.has_checkpoint
+        self.checkpoint_answer.is_some()
     }
 
     pub fn is_checkpoint_pending(&self) -> bool {
-        self.pending == Some(Event::Checkpoint)
+        self.is_checkpoint_pending
+    }
+
+    /// Records `Checkpoint` and returns true, unless it must wait. Only a `Drain` may overlap it,
+    /// because that may wait for clients, whose output needs checkpoints.
+    pub fn start_checkpoint(&mut self) -> bool {
+        let can_start = matches!(self.pending, None | Some(Event::Drain))
+            && !self.is_checkpoint_pending
+            && !self.has_checkpoint();
+        self.is_checkpoint_pending |= can_start;
+        can_start
+    }
+
+    pub fn poll_checkpoint(&mut self) -> Poll<Answer> {
+        self.checkpoint_answer.take().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub fn cancel_checkpoint(&mut self) {
+        self.stale_request_count += usize::from(self.is_checkpoint_pending);
+        (self.is_checkpoint_pending, self.checkpoint_answer) = (false, None);
     }
 
     /// Records an activation, or the abort of a move.
     pub fn record_resumption(&mut self) {
         self.stale_request_count += usize::from(self.pending.take().is_some());
-        (self.is_active, self.answer, self.has_checkpoint) = (true, None, false);
-        self.is_paused = false;
+        (self.is_active, self.is_paused, self.answer) = (true, false, None);
+        self.cancel_checkpoint();
     }
 
     /// Records `request` and returns true, unless an earlier one has not been polled to its end.
@@ -70,22 +90,23 @@ impl Requests {
     pub fn poll_answer(&mut self) -> Poll<Answer> {
         match self.pending {
             Some(_) => Poll::Pending,
-            None => {
-                self.has_checkpoint = false;
-                Poll::Ready(self.answer.take().unwrap_or(Ok(Vec::new())))
-            }
+            None => Poll::Ready(self.answer.take().unwrap_or(Ok(Vec::new()))),
         }
     }
 
-    /// Returns whether `reply` belongs to the current move.
-    pub fn handle_reply(&mut self, reply: Reply, payload: &[u8]) -> Result<bool> {
+    /// Returns whether `reply` belongs to the current move or checkpoint.
+    pub fn handle_reply(&mut self, reply: Reply, id: u64, payload: &[u8]) -> Result<bool> {
         let is_part = matches!(reply, Reply::Part | Reply::PartRemoved);
-        if self.stale_request_count > 0 {
+        let is_for_drain = self.pending == Some(Event::Drain)
+            && matches!((reply, id), (Reply::Drained, _) | (Reply::Failed | Reply::Refused, 0));
+        let is_for_checkpoint = self.is_checkpoint_pending && !is_for_drain;
+        let request = if is_for_checkpoint { Some(Event::Checkpoint) } else { self.pending };
+        if self.stale_request_count > 0 && !is_for_drain {
             self.stale_request_count -= usize::from(!is_part);
             return Ok(false);
         }
         let is_expected = matches!(
-            (self.pending, reply),
+            (request, reply),
             (
                 Some(Event::Copy | Event::Drain | Event::Freeze | Event::Checkpoint),
                 Reply::Part | Reply::PartRemoved
@@ -96,20 +117,18 @@ impl Requests {
                 | (Some(Event::Restore), Reply::Restored)
                 | (Some(_), Reply::Failed | Reply::Refused)
         );
-        ensure!(
-            is_expected,
-            "the service sent {reply:?}, but the pending request is {:?}",
-            self.pending
-        );
+        ensure!(is_expected, "the service sent {reply:?}, but the pending request is {request:?}");
         if !is_part {
-            self.has_checkpoint = self.pending == Some(Event::Checkpoint);
-            self.is_active &=
-                (self.pending.take(), reply) != (Some(Event::Freeze), Reply::Snapshot);
-            self.answer = Some(match reply {
+            self.is_active &= (request, reply) != (Some(Event::Freeze), Reply::Snapshot);
+            let answer = Some(match reply {
                 Reply::Failed => Err(String::from_utf8_lossy(payload).into()),
                 Reply::Refused => Err(MoveRefusal(String::from_utf8_lossy(payload).into()).into()),
                 _ => Ok(payload.to_vec()),
             });
+            match is_for_checkpoint {
+                true => (self.is_checkpoint_pending, self.checkpoint_answer) = (false, answer),
+                false => (self.pending, self.answer) = (None, answer),
+            }
         }
         Ok(true)
     }
@@ -126,13 +145,13 @@ mod tests {
             requests.record_resumption();
             assert!(requests.start_request(Event::Freeze));
         }
-        assert!(!requests.handle_reply(Reply::Part, b"old").unwrap());
-        requests.handle_reply(Reply::Snapshot, b"old").unwrap();
+        assert!(!requests.handle_reply(Reply::Part, 0, b"old").unwrap());
+        requests.handle_reply(Reply::Snapshot, 0, b"old").unwrap();
         assert!(!requests.start_request(Event::Freeze) && requests.poll_answer().is_pending());
         assert!(requests.accepts_commands() && !requests.accepts_events());
 
-        assert!(requests.handle_reply(Reply::Part, b"new").unwrap());
-        requests.handle_reply(Reply::Snapshot, b"new").unwrap();
+        assert!(requests.handle_reply(Reply::Part, 0, b"new").unwrap());
+        requests.handle_reply(Reply::Snapshot, 0, b"new").unwrap();
         assert!(!requests.accepts_commands() && !requests.start_request(Event::Freeze));
         assert_eq!(requests.poll_answer().map(Result::unwrap), Poll::Ready(b"new".to_vec()));
     }
@@ -143,7 +162,7 @@ mod tests {
             let mut requests = Requests::default();
             requests.record_resumption();
             requests.start_request(Event::Freeze);
-            requests.handle_reply(reply, b"cause").unwrap();
+            requests.handle_reply(reply, 0, b"cause").unwrap();
             assert!(matches!(requests.poll_answer(), Poll::Ready(Err(_))));
             assert!(requests.accepts_commands() && !requests.accepts_events(), "{reply:?}");
             requests.record_resumption();
@@ -152,18 +171,41 @@ mod tests {
     }
 
     #[test]
+    fn checkpoint_waits_for_a_copy_and_overlaps_a_drain() {
+        for (ids, is_cancelled) in
+            [([0, 1], false), ([1, 0], false), ([0, 1], true), ([1, 0], true)]
+        {
+            let mut requests = Requests::default();
+            assert!(requests.start_request(Event::Copy) && !requests.start_checkpoint());
+            requests.handle_reply(Reply::Copied, 0, b"").unwrap();
+            assert!(requests.poll_answer().is_ready());
+            assert!(requests.start_request(Event::Drain) && requests.start_checkpoint());
+            if is_cancelled {
+                requests.cancel_checkpoint();
+            }
+            for id in ids {
+                requests.handle_reply(Reply::Failed, id, id.to_string().as_bytes()).unwrap();
+            }
+            let get_reason = |answer: Poll<Answer>| answer.map(|it| it.unwrap_err().to_string());
+            assert_eq!(get_reason(requests.poll_answer()), Poll::Ready("0".into()));
+            let expected = if is_cancelled { Poll::Pending } else { Poll::Ready("1".into()) };
+            assert_eq!(get_reason(requests.poll_checkpoint()), expected);
+        }
+    }
+
+    #[test]
     fn target_is_busy_until_the_service_confirms_its_parts() {
         let mut requests = Requests::default();
         assert!(requests.start_request(Event::Sync));
         assert!(!requests.start_request(Event::Sync) && requests.poll_answer().is_pending());
-        requests.handle_reply(Reply::Synced, b"").unwrap();
+        requests.handle_reply(Reply::Synced, 0, b"").unwrap();
         assert_eq!(requests.poll_answer().map(Result::unwrap), Poll::Ready(Vec::new()));
     }
 
     #[test]
     fn unrequested_reply_is_an_error() {
         for reply in (0..=u8::MAX).filter_map(Reply::from_repr) {
-            assert!(Requests::default().handle_reply(reply, b"").is_err(), "{reply:?}");
+            assert!(Requests::default().handle_reply(reply, 0, b"").is_err(), "{reply:?}");
         }
     }
 }

@@ -204,6 +204,8 @@ class Context:
             self._state.record_operation()
         if self._state.dirty_parts is not None:
             self._state.dirty_parts[key] = None
+        if self._state.replica_dirty_parts is not None:
+            self._state.replica_dirty_parts[key] = None
 
     def _record_close(self, closed_id: int) -> None:
         self._state.end_request(closed_id)

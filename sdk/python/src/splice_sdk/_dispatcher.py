@@ -16,7 +16,7 @@ from ._blockers import BlockerMonitor
 from ._clients import ClientEvents
 from ._context import Context
 from ._frames import HEADER, Event
-from ._handover import Source, Target
+from ._handover import ReplicaSource, Source, Target
 from ._service import Service
 from ._state import InstanceState, logger
 from ._types import InstanceInfo, StopReason
@@ -32,6 +32,9 @@ class Dispatcher:
         self._clients = ClientEvents(service, context, state)
         self._blockers = BlockerMonitor(state, service.find_move_blocker)
         self._source = Source(service, state, self._clients.scheduler, self._blockers)
+        self._replica = ReplicaSource(service, state, self._clients.scheduler, self._blockers)
+        # The later of `Prepare` and `Track` decides whose parts `Copy` asks for.
+        self._copying_source = self._source
         self._target = Target(service, state)
 
     def dispatch_frames(self, data: bytes) -> tuple[int, Awaitable[object] | None]:
@@ -53,6 +56,7 @@ class Dispatcher:
     def stop_service(self) -> None:
         self._state.stop_service()
         self._source.cancel_steps()
+        self._replica.cancel_steps()
         self._blockers.stop_reports()
         self._clients.scheduler.cancel_handlers()
 
@@ -74,16 +78,22 @@ class Dispatcher:
                 return self._handle_activate(json.loads(payload))
             case Event.PREPARE:
                 self._state.is_move_forced = frame_id == 1
+                self._copying_source = self._source
                 self._source.schedule_step(event)
             case Event.DRAIN:
                 self._state.freeze_timeout_s = frame_id / 1000
                 self._source.schedule_step(event)
-            case Event.COPY | Event.FREEZE | Event.CHECKPOINT:
+            case Event.COPY:
+                self._copying_source.schedule_step(event)
+            case Event.CHECKPOINT:
+                self._replica.schedule_step(event)
+            case Event.FREEZE:
                 self._source.schedule_step(event)
             case Event.TRACK:
-                self._source.abort_steps()
+                self._replica.abort_steps()
+                self._copying_source = self._replica if frame_id else self._source
                 if frame_id:
-                    self._source.schedule_step(Event.PREPARE)
+                    self._replica.schedule_step(Event.PREPARE)
             case Event.RESUME:
                 self._source.abort_steps()
                 return self._handle_abort()

@@ -33,6 +33,8 @@ MAX_SNAPSHOT_ATTEMPTS = 5
 class Source:
     """Runs the steps of a move or a checkpoint in a task, so that other events are still read."""
 
+    _failure_id = 0
+
     def __init__(
         self, service: Service, state: InstanceState, scheduler: Scheduler, blockers: BlockerMonitor
     ) -> None:
@@ -57,8 +59,20 @@ class Source:
             logger.warning("the move was aborted while it waited for %s", hold.cause)
         for event in self._steps:
             if event != Event.PREPARE:
-                self._state.write_frame(encode_frame(Reply.FAILED, 0, "the move was aborted"))
+                self._state.write_frame(
+                    encode_frame(Reply.FAILED, self._failure_id, "the move was aborted")
+                )
+        self._end_tracking()
         self.cancel_steps()
+
+    def _start_tracking(self) -> OrderedDict[int, None]:
+        self._state.dirty_parts = OrderedDict()
+        return self._state.dirty_parts
+
+    def _get_dirty_parts(self) -> OrderedDict[int, None] | None:
+        return self._state.dirty_parts
+
+    def _end_tracking(self) -> None:
         self._state.dirty_parts, self._state.is_move_forced = None, False
         if self._state.subscriptions:
             self._state.subscriptions.end_move()
@@ -82,7 +96,7 @@ class Source:
                 answer = self._failure or await self._run_step(event)
             except SERVICE_ERRORS as error:
                 self._raise_if_aborted()
-                self._failure = report_failure(error)
+                self._failure = report_failure(error, self._failure_id)
             self._raise_if_aborted()
             if event != Event.PREPARE:
                 self._state.write_frame(self._failure or answer)
@@ -112,12 +126,12 @@ class Source:
             return await self._take_snapshot()
         if event == Event.COPY:
             await self._copy_parts(SLICE_BYTES, SLICE_DURATION_S)
-            return encode_frame(Reply.COPIED, len(self._state.dirty_parts or ()))
+            return encode_frame(Reply.COPIED, len(self._get_dirty_parts() or ()))
         await self._mark_all_parts_dirty()
         return b""
 
     async def _mark_all_parts_dirty(self) -> None:
-        dirty_parts = self._state.dirty_parts = OrderedDict()
+        dirty_parts = self._start_tracking()
         result = self._service.list_parts()
         keys = await result if inspect.isawaitable(result) else result
         if isinstance(keys, AsyncIterable):
@@ -129,7 +143,7 @@ class Source:
 
     async def _copy_parts(self, limit_bytes: float, limit_s: float) -> None:
         copied_bytes, deadline = 0, time.monotonic() + limit_s
-        dirty_parts = self._state.dirty_parts or OrderedDict()
+        dirty_parts = self._get_dirty_parts() or OrderedDict()
         for _ in range(len(dirty_parts)):
             key = dirty_parts.popitem(last=False)[0]
             if key == SUBSCRIPTIONS_PART_KEY and self._state.subscriptions:
@@ -191,6 +205,24 @@ class Source:
         return value
 
 
+class ReplicaSource(Source):
+    """Runs the checkpoints for a replica, which may overlap the steps of a move."""
+
+    _failure_id = 1
+
+    def _start_tracking(self) -> OrderedDict[int, None]:
+        self._state.replica_dirty_parts = OrderedDict()
+        return self._state.replica_dirty_parts
+
+    def _get_dirty_parts(self) -> OrderedDict[int, None] | None:
+        return self._state.replica_dirty_parts
+
+    def _end_tracking(self) -> None:
+        self._state.replica_dirty_parts = None
+        if Event.CHECKPOINT in self._steps:  # Otherwise only a move can have frozen the service.
+            self._resume_service()
+
+
 class Target:
     """A method that returns an awaitable must finish before the next frame is read."""
 
@@ -247,10 +279,10 @@ class Target:
             self._failure = report_failure(error)
 
 
-def report_failure(error: BaseException) -> bytes:
+def report_failure(error: BaseException, frame_id: int = 0) -> bytes:
     """Log `error`, and return its `Failed` or `Refused` frame."""
     if isinstance(error, MoveRefusedError):
         logger.warning("the move is refused: %s", error)
-        return encode_frame(Reply.REFUSED, 0, f"{error!s:.1000}".encode(errors="replace"))
+        return encode_frame(Reply.REFUSED, frame_id, f"{error!s:.1000}".encode(errors="replace"))
     logger.error("the service failed in a handover", exc_info=error)
-    return encode_frame(Reply.FAILED, 0, f"{error!r:.1000}".encode(errors="replace"))
+    return encode_frame(Reply.FAILED, frame_id, f"{error!r:.1000}".encode(errors="replace"))

@@ -44,6 +44,8 @@ class InstanceState:
         self.settled = asyncio.Event()
         # The parts that the target lacks, oldest first. None while no move is under way.
         self.dirty_parts: OrderedDict[int, None] | None = None
+        # The same for the replica. None while there is none.
+        self.replica_dirty_parts: OrderedDict[int, None] | None = None
         # Commands and `mark_dirty` calls while inactive. Each is evidence of a state change.
         self.inactive_operation_count = 0
         self.is_move_forced = False
