@@ -72,6 +72,9 @@ pub enum InstanceReport {
     /// `can_checkpoint`, it also keeps its replica as a source. It precedes `ReplicaSupport`, and
     /// needs `InstanceView::accepts_move_protection`.
     MoveProtection { can_checkpoint: bool },
+    /// The released placement of `epoch` waits for a gateway with clients that has not followed its
+    /// redirect. It needs `InstanceView::min_redirect_epoch`.
+    RedirectExtended { epoch: Epoch },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -117,6 +117,10 @@ pub struct GatewayService {
     pub route: Route,
     /// Control doubts that the holder serves. `GatewayHeartbeat::reachable_suspects` averts a takeover.
     pub is_holder_suspected: bool,
+    /// The gateway relays this `InstanceView::dropped_replica_epoch` to the route's holder, which
+    /// may be cut off from control.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_replica_epoch: Option<Epoch>,
     /// The gateway refuses the clients of these URLs, also if `listen` has them.
     #[serde(default)]
     pub pending_listen: Vec<ListenUrl>,
@@ -277,4 +281,7 @@ pub struct InstanceView {
     /// The replica of the active move's target. It must have the checkpoint before the release.
     #[serde(default)]
     pub next_replica: Option<Placement>,
+    /// Only the released placements from this epoch on may extend their redirects.
+    #[serde(default)]
+    pub min_redirect_epoch: Option<Epoch>,
 }

@@ -1,5 +1,6 @@
 //! The gateway's part in a change of a URL's owner: it refuses the clients that have no owner yet,
-//! and relays control's refusals to the instances that have lost them.
+//! and relays control's refusals to the instances that have lost them. The drops of replicas take the
+//! same path to their holders.
 
 use std::{collections::BTreeMap, mem};
 
@@ -7,6 +8,7 @@ use splice_api::{GatewayView, ListenUrl, RouteFence};
 use splice_proto::{
     id::{InstanceId, MapVersion, ServiceId},
     listen::Refusals,
+    replica_drop::ReplicaDrop,
     route::Placement,
 };
 
@@ -18,6 +20,15 @@ pub struct Fences {
     /// The URLs that each service waits for, or has released without being fenced.
     blocked_urls: BTreeMap<ServiceId, Vec<ListenUrl>>,
     open_fences: BTreeMap<ServiceId, OpenFence>,
+    open_drops: BTreeMap<ServiceId, OpenDrop>,
+}
+
+/// The drop of a replica, of which `holder` may not know.
+struct OpenDrop {
+    holder: Placement,
+    replica_drop: ReplicaDrop,
+    was_polled: bool,
+    is_acknowledged: bool,
 }
 
 struct OpenFence {
@@ -31,6 +42,7 @@ pub struct RefusalRelay {
     service_id: ServiceId,
     pub placement: Placement,
     pub refusals: Refusals,
+    pub replica_drop: Option<ReplicaDrop>,
 }
 
 impl Fences {
@@ -44,8 +56,25 @@ impl Fences {
             for &placement in placements.iter().filter(|_| is_due) {
                 if open.acknowledged_versions.get(&placement.instance_id) < Some(&refusals.version)
                 {
-                    relays.push(RefusalRelay { service_id, placement, refusals: refusals.clone() });
+                    relays.push(RefusalRelay {
+                        service_id,
+                        placement,
+                        refusals: refusals.clone(),
+                        replica_drop: None,
+                    });
                 }
+            }
+        }
+        for (&service_id, open) in self.open_drops.iter_mut().filter(|(_, it)| !it.is_acknowledged)
+        {
+            if mem::replace(&mut open.was_polled, true) {
+                let (placement, replica_drop) = (open.holder, Some(open.replica_drop));
+                relays.push(RefusalRelay {
+                    service_id,
+                    placement,
+                    refusals: Refusals::default(),
+                    replica_drop,
+                });
             }
         }
         relays
@@ -53,7 +82,11 @@ impl Fences {
 
     /// Records that the instance has acknowledged `relay`.
     pub fn confirm_relay(&mut self, relay: &RefusalRelay) {
-        if let Some(open) = self.open_fences.get_mut(&relay.service_id) {
+        if let Some(replica_drop) = relay.replica_drop {
+            if let Some(open) = self.open_drops.get_mut(&relay.service_id) {
+                open.is_acknowledged |= open.replica_drop == replica_drop;
+            }
+        } else if let Some(open) = self.open_fences.get_mut(&relay.service_id) {
             open.acknowledged_versions.insert(relay.placement.instance_id, relay.refusals.version);
         }
     }
@@ -73,6 +106,7 @@ impl Fences {
     }
 
     pub(crate) fn apply_delta(&mut self, view: &GatewayView, entries: &mut Entries) {
+        self.update_drops(view);
         let mut previous_fences = BTreeMap::new();
         let updated_ids = view.services.iter().map(|service| &service.route.service_id);
         for id in view.removed_services.iter().chain(updated_ids) {
@@ -94,6 +128,26 @@ impl Fences {
                 .retain(|id, _| fence.placements.iter().any(|it| it.instance_id == *id));
             let open = OpenFence { fence: fence.clone(), was_polled, acknowledged_versions };
             self.open_fences.insert(fence.service_id, open);
+        }
+    }
+
+    fn update_drops(&mut self, view: &GatewayView) {
+        view.removed_services.iter().for_each(|id| _ = self.open_drops.remove(id));
+        for service in &view.services {
+            let previous = self.open_drops.remove(&service.route.service_id);
+            let Some((holder, epoch)) = service.route.holder.zip(service.dropped_replica_epoch)
+            else {
+                continue;
+            };
+            let replica_drop = ReplicaDrop { holder_id: holder.instance_id, epoch };
+            let open = previous.filter(|it| (it.holder, it.replica_drop) == (holder, replica_drop));
+            let open = open.unwrap_or(OpenDrop {
+                holder,
+                replica_drop,
+                was_polled: false,
+                is_acknowledged: false,
+            });
+            self.open_drops.insert(service.route.service_id, open);
         }
     }
 

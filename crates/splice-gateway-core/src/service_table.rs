@@ -307,6 +307,7 @@ mod tests {
     fn answer_of_a_suspect_is_reported_until_control_accepts_a_heartbeat() {
         let mut table = ServiceTable::new(Arc::new(Directory::new(Vec::new())), Balancer::new(1));
         let entry = GatewayService {
+            dropped_replica_epoch: None,
             name: String::new(),
             listen: Vec::new(),
             route: create_route(1, 1, 1),

@@ -231,6 +231,11 @@ pub enum Decision {
         service_id: ServiceId,
         step: ReplicaStep,
     },
+    /// No gateway needs the extended redirects below `epoch`, or other instances need their capacity.
+    EndRedirects {
+        service_id: ServiceId,
+        epoch: Epoch,
+    },
 }
 
 /// One move of a [`Decision::Rebalance`].

@@ -35,6 +35,7 @@ struct PreviousView {
     suspected_version: Option<MapVersion>,
     query: Option<ActivityQuery>,
     replica_query: Option<MapVersion>,
+    relayed_drop: Option<splice_proto::id::Epoch>,
     instances: Vec<InstanceRecord>,
     summary: ServiceSummary,
 }
@@ -142,6 +143,7 @@ impl RouteMap {
             suspected_version: service.suspected_version,
             query: service.recovery.query,
             replica_query: service.replication.get_query().map(|query| query.version),
+            relayed_drop: service.get_relayed_drop(),
             instances: service.instances.clone(),
             summary: service.build_summary(),
         };
@@ -188,6 +190,7 @@ impl RouteMap {
         if service.version == version
             || service.ownership.version == version
             || service.suspected_version != previous.suspected_version
+            || service.get_relayed_drop() != previous.relayed_drop
             || (self.cluster.is_version_4() && service.build_summary() != previous.summary)
         {
             service.view_version = version;

@@ -137,6 +137,7 @@ impl RouteMap {
                 replica_query: None,
                 accepts_move_protection: false,
                 next_replica: None,
+                min_redirect_epoch: None,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -172,6 +173,7 @@ impl RouteMap {
             replica_query: service.get_replica_query(instance_id),
             accepts_move_protection: service.is_replicated() && self.cluster.is_version_4(),
             next_replica: service.replication.next_replica.as_ref().map(|it| it.placement),
+            min_redirect_epoch: self.cluster.is_version_4().then_some(service.redirects.min_epoch),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }
@@ -279,6 +281,7 @@ fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
         refusals: (refusals.version > MapVersion(0)).then(|| refusals.clone().into()),
         route: service.route.clone(),
         summary: Some(service.build_summary()),
+        dropped_replica_epoch: service.get_relayed_drop(),
         is_holder_suspected: service.suspected_version.is_some(),
     }
 }

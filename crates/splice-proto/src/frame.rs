@@ -78,6 +78,7 @@ pub enum LinkMessage {
     /// The gateway's second message.
     Hello(Hello),
     /// The instance has accepted a `Hello` for an epoch in which it does not hold the service yet.
+    /// From the holder, its payload lists the placements of the replicas.
     Standby,
     /// The sender has the peer's log up to `received`, and sends its own from `start`. From a
     /// gateway, this is also evidence that the instance holds the service in the link's epoch.
@@ -103,6 +104,7 @@ pub enum LinkMessage {
     /// Whether the gateway must keep datagrams out of its log. An instance's `Attach` clears it.
     PauseDatagrams(bool),
     /// Control's refusals, which a gateway relays on a link of their own, in place of `Hello`.
+    /// The payload, if any, is a [`ReplicaDrop`](crate::replica_drop::ReplicaDrop).
     Refusals { gateway: Incarnation, refusals: Box<Refusals> },
     /// Answers `Refusals` with their version.
     RefusalsApplied(MapVersion),

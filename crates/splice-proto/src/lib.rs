@@ -14,6 +14,7 @@ pub mod link;
 pub mod link_sharing;
 pub mod listen;
 mod protocol;
+pub mod replica_drop;
 pub mod route;
 pub mod settings;
 pub mod tracked_map;

@@ -84,7 +84,11 @@ impl Link {
     }
 
     pub fn send_message(&mut self, message: LinkMessage) {
-        Message::Link(message).encode(&[], &mut self.outbox);
+        self.send_with_payload(message, &[]);
+    }
+
+    pub fn send_with_payload(&mut self, message: LinkMessage, payload: &[u8]) {
+        Message::Link(message).encode(payload, &mut self.outbox);
     }
 
     pub fn send_ping(&mut self, now: Instant) {

@@ -159,6 +159,7 @@ mod tests {
         let coverage = run_seeds(0..200, options).expect("seed failed");
         for name in [
             "failed restores",
+            "relayed drops",
             "host failures before a grant",
             "host failures during a grant",
             "host failures in a pause",

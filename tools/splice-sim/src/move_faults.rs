@@ -17,8 +17,9 @@ impl World {
             self.heal_faults();
             let services = self.wait_for_protection();
             let service = &services[self.environment.draw_index(services.len())];
-            match self.environment.draw_index(10) {
+            match self.environment.draw_index(11) {
                 0 => self.fail_restore_beside_paused_holder(service),
+                10 => self.lose_replica_without_control(service),
                 1 | 2 => self.fail_host_during_move(service, MoveMode::Readdress),
                 _ => self.fail_host_during_move(service, MoveMode::Move),
             }
@@ -97,6 +98,23 @@ impl World {
             });
         }
         assert!(is_running, "P9: {} has no holder outside the failed {host}", service.name);
+    }
+
+    fn lose_replica_without_control(&mut self, service: &Service) {
+        let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
+        let until_ms = self.environment.now_ms + FAULT_DURATION_MS;
+        self.instances.get_mut(&holder_id).expect("the holder runs").health.control_cut_until_ms =
+            until_ms + SAMPLING_PERIOD_MS;
+        self.instances
+            .get_mut(&service.replicas[0].instance_id)
+            .expect("the replica runs")
+            .has_exited = true;
+        self.run_until(until_ms);
+        assert!(
+            !self.instances[&holder_id].is_gated(),
+            "P6: the holder waits for a dropped replica"
+        );
+        self.environment.count_event("relayed drops");
     }
 
     fn fail_restore_beside_paused_holder(&mut self, service: &Service) {

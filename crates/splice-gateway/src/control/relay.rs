@@ -40,12 +40,19 @@ pub(super) async fn send_relay(
         let config = data_path.credentials.build_link_client_config(placement.instance_id);
         let server_name = ServerName::try_from(placement.server_name())?;
         let mut stream = TlsConnector::from(config).connect(server_name, socket).await?;
-        stream.write_all(&refusals.encode_relay(incarnation)).await?;
+        stream.write_all(&refusals.encode_relay(incarnation, relay.replica_drop)).await?;
         stream.flush().await?;
         let mut input = Vec::new();
         loop {
             ensure!(stream.read_buf(&mut input).await? > 0, "the instance closed the link");
-            if let Some(answer) = Message::decode(&input)?.map(|decoded| decoded.message) {
+            while let Some((answer, size)) =
+                Message::decode(&input)?.map(|it| (it.message, it.size))
+            {
+                input.drain(..size);
+                // A holder that waits for its replica sends keepalives.
+                if matches!(answer, Message::Link(LinkMessage::Acknowledge(_))) {
+                    continue;
+                }
                 let expected = Message::Link(LinkMessage::RefusalsApplied(refusals.version));
                 ensure!(answer == expected, "the instance answered {answer:?}");
                 return Ok(());

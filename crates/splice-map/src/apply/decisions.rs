@@ -27,6 +27,11 @@ impl RouteMap {
                     service.view_version = cluster.version;
                 });
             }
+            Decision::EndRedirects { service_id, epoch } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.end_redirects(epoch, cluster)
+                });
+            }
             Decision::FinishRetirement { move_id } => {
                 self.finish_move_in(move_id, MovePhase::Retiring, MoveOutcome::Completed, None);
             }

@@ -11,6 +11,9 @@ use crate::{
     service::{MoveRecord, ServiceRecord},
 };
 
+/// Extended redirects leave this many addresses of a pool, for a target and its replica.
+const MIN_FREE_ADDRESS_COUNT: u64 = 2;
+
 impl Observation<'_> {
     /// Records changes in the liveness of hosts.
     pub fn check_hosts(&self, decisions: &mut Vec<Decision>) {
@@ -40,6 +43,7 @@ impl Observation<'_> {
         for service in self.map.iter_in_transition() {
             decisions.extend(self.check_recovery(service));
             decisions.extend(self.check_promotion(service));
+            decisions.extend(self.check_redirects(service));
             decisions.extend(self.check_replica(service));
             decisions.extend(self.check_next_replica(service));
             decisions
@@ -72,6 +76,27 @@ impl Observation<'_> {
         let first = service.get_successor().filter(|_| service.route.holder.is_none())?;
         let reason = self.find_start_failure(service, &first.host, first.launched_at_ms)?;
         Some(Decision::AbandonTarget { service_id, epoch: first.first_placement.epoch, reason })
+    }
+
+    fn check_redirects(&self, service: &ServiceRecord) -> Option<Decision> {
+        let (version, cluster) = (service.redirects.route_version?, &self.map.cluster);
+        let is_known =
+            cluster.get_group(service.spec.group_name()).iter_registered().all(|gateway| {
+                gateway.is_stopped
+                    || self
+                        .get_gateway_load(gateway)
+                        .is_some_and(|load| load.applied_version >= version)
+            });
+        let is_capacity_needed = service.iter_redirecting_instances().any(|instance| {
+            cluster.hosts.get(&instance.host).is_some_and(|host| {
+                let instance_count = self.map.index.count_instances(&instance.host);
+                cluster.count_free_addresses(&host.registration.pool) < MIN_FREE_ADDRESS_COUNT
+                    || host.registration.max_instances.is_some_and(|max| instance_count >= max)
+            })
+        });
+        let decision =
+            Decision::EndRedirects { service_id: service.id(), epoch: service.holder_epoch };
+        (is_known || is_capacity_needed).then_some(decision)
     }
 
     fn check_move(&self, service: &ServiceRecord, record: &MoveRecord) -> Option<Decision> {

@@ -5,6 +5,7 @@ mod instance;
 mod move_protection;
 mod moves;
 mod ownership;
+mod redirects;
 mod replica;
 mod reports;
 mod revisions;
@@ -31,7 +32,7 @@ pub(crate) use self::{
     trial::{ATTRIBUTION_PERIOD_MS, Activation, Trial, TrialSubject},
 };
 pub use self::{ownership::OwnershipStep, replica::ReplicaStep, takeover::HolderFault};
-use crate::{Since2, Since3, Stored, TokenHash, state::Cluster};
+use crate::{Since2, Since3, Since4, Stored, TokenHash, state::Cluster};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ServiceRecord {
@@ -82,6 +83,8 @@ pub(crate) struct ServiceRecord {
     pub preferred_gateways: Vec<String>,
     #[serde(with = "As::<Since3>")]
     pub replication: Box<Replication>,
+    #[serde(with = "As::<Since4>")]
+    pub redirects: redirects::Redirects,
 }
 
 impl ServiceRecord {
@@ -111,6 +114,7 @@ impl ServiceRecord {
             activation: None,
             definition_version: None,
             replication: Box::default(),
+            redirects: Default::default(),
         }
     }
 
@@ -209,6 +213,7 @@ impl ServiceRecord {
         self.finish_settled_moves(cluster);
         self.advance_ownership(cluster);
         self.prune_revisions();
+        self.prune_redirects();
         let is_suspected =
             self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))
                 || self.recovery.holder_fault.is_some()

@@ -41,6 +41,7 @@ impl ServiceRecord {
     /// Stops the next replica. Raising `dropped_epoch` to its epoch would open the source's gate.
     pub fn drop_next_replica(&mut self) {
         if let Some(replica) = self.replication.next_replica.take() {
+            self.replication.gated_ids.extend(self.route.pending.map(|it| it.target.instance_id));
             self.deactivate_instance(replica.placement.instance_id, Directive::Stop);
         }
     }

@@ -54,6 +54,9 @@ pub(crate) struct Replication {
     /// The version of the last promotion, while a gateway could still reach a deposed holder.
     #[serde(with = "As::<Since4>")]
     pub promotion_version: Option<MapVersion>,
+    /// The instances whose output may wait for a replica that is dropped.
+    #[serde(with = "As::<Since4>")]
+    pub gated_ids: Vec<InstanceId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -207,6 +210,12 @@ impl ServiceRecord {
         let query = self.replication.get_query()?;
         (self.is_holder(instance_id) || self.is_replica(instance_id) && !query.is_for_release())
             .then_some(query.version)
+    }
+
+    /// Returns the `dropped_epoch` that gateways relay to the holder, if it may not know of it.
+    pub fn get_relayed_drop(&self) -> Option<Epoch> {
+        let Replication { gated_ids, dropped_epoch, .. } = &*self.replication;
+        gated_ids.iter().any(|&id| self.is_holder(id)).then_some(*dropped_epoch)
     }
 
     pub fn is_replicated(&self) -> bool {
@@ -387,7 +396,9 @@ impl ServiceRecord {
 
     /// Stops the replica, which can never be promoted from now on.
     pub fn drop_replica(&mut self) {
-        if let Some(ReplicaRecord { placement, .. }) = self.replication.replica.take() {
+        if let Some(ReplicaRecord { placement, state, .. }) = self.replication.replica.take() {
+            let holder = self.route.holder.filter(|_| state != ReplicaState::Starting);
+            self.replication.gated_ids.extend(holder.map(|holder| holder.instance_id));
             self.replication.dropped_epoch = placement.epoch;
             self.deactivate_instance(placement.instance_id, Directive::Stop);
         }
@@ -545,6 +556,14 @@ impl ServiceRecord {
         if let Some(target) = self.get_ungranted_target().filter(|_| cluster.is_version_3()) {
             self.grant_move(target.epoch, cluster);
         }
+        let mut gated_ids = std::mem::take(&mut self.replication.gated_ids);
+        gated_ids.dedup();
+        gated_ids.retain(|&id| {
+            let is_target = self.route.pending.is_some_and(|it| it.target.instance_id == id);
+            cluster.is_version_4()
+                && (is_target || self.is_holder(id) && !self.replication.is_in_sync())
+        });
+        self.replication.gated_ids = gated_ids;
         let since_ms = self.replication.unprotected_since_ms.unwrap_or(cluster.time_ms);
         self.replication.unprotected_since_ms = self.is_unprotected().then_some(since_ms);
     }

@@ -42,6 +42,9 @@ impl ServiceRecord {
                 }
             }
             InstanceReport::Unbound { epoch } => self.handle_unbound(instance_id, epoch, cluster),
+            InstanceReport::RedirectExtended { epoch } => {
+                self.handle_extended_redirect(instance_id, epoch, cluster)
+            }
             InstanceReport::RosterApplied { version } => {
                 if let Some(instance) = self.get_instance_mut(instance_id)
                     && version < cluster.version

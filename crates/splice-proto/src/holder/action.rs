@@ -29,6 +29,8 @@ pub enum Action<T> {
     Aborted { epoch: Epoch, failure: MoveFailure },
     /// `target` holds the service. Tell it, unless this is a readdress, and report to control.
     Released { target: Placement, freeze_duration: Duration },
+    /// The placement of `epoch` keeps redirecting for a gateway that has not followed. Report to control.
+    RedirectExtended { epoch: Epoch },
     /// Stop listening on this placement of a readdress, and report that to control.
     Unbind(Placement),
     /// Exit the process.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Action, ExitReason, Holder, MoveFailure, OldPlacement, Phase, Promotion, find_tunnel};
+use super::{Action, ExitReason, Holder, MoveFailure, Phase, Promotion, find_tunnel};
 use crate::{
     frame::LinkMessage,
     id::{Epoch, LinkId},
@@ -11,9 +11,6 @@ use crate::{
     tunnel::{SentBuffers, SentLogs},
 };
 
-/// A gateway whose link broke dials again within this time. It may be cut off from control, and then
-/// has only the redirect to follow.
-const REDIAL_PERIOD: Duration = Duration::from_millis(500);
 /// The least freeze timeout of a forced move once an attempt has timed out. The first attempt keeps
 /// the configured one, so that a lost target stalls clients no longer than in any other move.
 pub const FORCED_RETRY_FREEZE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -88,18 +85,6 @@ impl<T> Holder<T> {
             self.start_handover(grant);
             if grant.cancel_requested {
                 self.abort_move(grant.target.epoch, MoveFailure::Cancelled);
-            }
-        }
-    }
-
-    /// Reports that all live gateways know the holder of `epoch`, which ends older redirects.
-    pub fn handle_route_propagated(&mut self, epoch: Epoch) {
-        match self.last_link_loss.map(|time| time + REDIAL_PERIOD).filter(|end| self.now < *end) {
-            None => self.end_redirects(|old| old.placement.epoch < epoch),
-            Some(end) => {
-                for old in self.old_placements.iter_mut().filter(|it| it.placement.epoch < epoch) {
-                    old.deadline = Some(old.deadline.map_or(end, |deadline| deadline.min(end)));
-                }
             }
         }
     }
@@ -262,17 +247,6 @@ impl<T> Holder<T> {
         }
     }
 
-    pub(super) fn end_redirects(&mut self, is_over: impl Fn(&OldPlacement) -> bool) {
-        let is_released = matches!(self.phase, Phase::Released { .. });
-        for old in self.old_placements.extract_if(.., |old| is_over(old)) {
-            self.actions.push_back(if is_released && old.placement == self.placement {
-                Action::Exit(ExitReason::Moved)
-            } else {
-                Action::Unbind(old.placement)
-            });
-        }
-    }
-
     fn start_handover(&mut self, grant: Grant) {
         if !matches!(self.phase, Phase::Holding(None))
             || grant.target.epoch <= self.last_grant_epoch
@@ -315,7 +289,7 @@ impl<T> Holder<T> {
     fn release_service(&mut self, freeze_duration: Duration) {
         let Some(&Handover { grant, .. }) = self.handover() else { return };
         let target = grant.target;
-        self.old_placements.push(OldPlacement { placement: self.placement, deadline: None });
+        self.start_redirect();
         if self.is_readdress(&grant) {
             self.placement = target;
             self.phase = Phase::Holding(None);

@@ -189,6 +189,10 @@ impl<T> Holder<T> {
                     self.close_link(other, CloseReason::Obsolete);
                 }
             }
+            self.record_redirect(tunnel_id);
+            if !self.announced_replicas.is_empty() {
+                self.send_replicas(id);
+            }
             self.send_prepare(id);
         }
         Ok(())

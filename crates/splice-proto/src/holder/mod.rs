@@ -4,6 +4,7 @@ mod action;
 mod checkpoint;
 mod handover;
 mod input;
+mod redirects;
 mod refusals;
 mod replica;
 mod timers;
@@ -18,6 +19,7 @@ use std::{
 pub use action::{Action, ExitReason, MoveFailure};
 use handover::Handover;
 pub use handover::{FORCED_RETRY_FREEZE_TIMEOUT, HandoverStep};
+use redirects::OldPlacement;
 pub use replica::TunnelCopies;
 use replica::{HeaderVersion, Promotion};
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,9 @@ pub struct Holder<T> {
     timed_out_move: Option<MoveId>,
     /// Placements that were released and still redirect gateways.
     old_placements: Vec<OldPlacement>,
+    min_extension_epoch: Option<Epoch>,
+    /// The replicas that gateways dial if they lose this holder.
+    announced_replicas: Vec<Placement>,
     roster: GatewayRoster,
     /// Known from the first route or from the checkpoint.
     service_id: Option<ServiceId>,
@@ -94,14 +99,6 @@ enum Phase {
         freeze_duration: Duration,
     },
     Fenced,
-}
-
-#[derive(Debug)]
-struct OldPlacement {
-    placement: Placement,
-    /// Set once control has committed a later epoch. Until then the redirect is the only way for
-    /// a gateway without a link to find the service.
-    deadline: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -169,6 +166,8 @@ impl<T> Holder<T> {
             timed_out_move: None,
             last_grant_epoch: placement.epoch,
             old_placements: Vec::new(),
+            min_extension_epoch: None,
+            announced_replicas: Vec::new(),
             roster: GatewayRoster::default(),
             service_id: None,
             refusals: Refusals::default(),
@@ -253,6 +252,20 @@ impl<T> Holder<T> {
 
     /// Reports that `link` failed or was closed by the gateway. Its tunnel stays.
     pub fn handle_link_closed(&mut self, link: LinkId) {
+        let finished =
+            self.links.get(&link).filter(|it| it.is_finished && !it.link.has_output::<T>(None));
+        if let Some(tunnel) = finished.and_then(|it| it.tunnel_id.or(it.hello?.tunnel)) {
+            self.record_redirect(tunnel);
+        }
+        self.remove_link(link);
+    }
+
+    /// Returns whether control has removed the gateway `incarnation`.
+    pub fn is_gateway_removed(&self, incarnation: Incarnation) -> bool {
+        self.roster.is_removed(incarnation)
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
         if self.links.get(&link).is_some_and(|it| it.tunnel_id.is_some() && !it.is_finished) {
             self.last_link_loss = Some(self.now);
         }
@@ -362,7 +375,7 @@ impl<T> Holder<T> {
 
     fn close_link(&mut self, link: LinkId, reason: CloseReason) {
         self.actions.push_back(Action::Close { link, reason });
-        self.handle_link_closed(link);
+        self.remove_link(link);
     }
 
     fn drop_tunnel(&mut self, id: TunnelId, reason: AbortReason) {

@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{Holder, Owner, Phase, checkpoint::Header};
 use crate::{
     budget::{Budget, Pool},
-    frame::append_encoded,
+    frame::{LinkMessage, append_encoded},
     id::{LinkId, MapVersion, TunnelId},
     route::Placement,
     settings::Settings,
@@ -51,6 +51,24 @@ impl<T> Holder<T> {
         if self.is_promoted() && matches!(self.phase, Phase::Staged) {
             self.promotion = None;
             self.handle_release(self.placement.epoch);
+        }
+    }
+
+    /// Tells the gateways which replicas can replace this holder, or the target of its move.
+    pub fn announce_replicas(&mut self, replicas: Vec<Placement>) {
+        if self.announced_replicas != replicas {
+            self.announced_replicas = replicas;
+            for link in self.select_links(|link| link.attached_tunnel_id().is_some()) {
+                self.send_replicas(link);
+            }
+        }
+    }
+
+    pub(super) fn send_replicas(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(&id) {
+            let mut payload = Vec::new();
+            append_encoded(&self.announced_replicas, &mut payload);
+            link.link.send_with_payload(LinkMessage::Standby, &payload);
         }
     }
 

@@ -94,10 +94,16 @@ impl Refusals {
     }
 
     /// Returns all that `gateway` sends on a new link to relay the refusals to an instance.
-    pub fn encode_relay(&self, gateway: Incarnation) -> Vec<u8> {
+    pub fn encode_relay(
+        &self,
+        gateway: Incarnation,
+        replica_drop: Option<crate::replica_drop::ReplicaDrop>,
+    ) -> Vec<u8> {
+        let mut payload = Vec::new();
+        replica_drop.inspect(|it| crate::frame::append_encoded(it, &mut payload));
         let (mut output, refusals) = (Vec::new(), Box::new(self.clone()));
         Message::Link(LinkMessage::Version(INITIAL_WIRE_VERSION)).encode(&[], &mut output);
-        Message::Link(LinkMessage::Refusals { gateway, refusals }).encode(&[], &mut output);
+        Message::Link(LinkMessage::Refusals { gateway, refusals }).encode(&payload, &mut output);
         output
     }
 

@@ -70,6 +70,9 @@ impl<T> Upstream<T> {
                 }
                 Message::Link(LinkMessage::Skip(byte_count)) => link.skip_input(byte_count),
                 Message::Link(LinkMessage::Ping) => link.send_acknowledgement(self.tunnel.as_mut()),
+                Message::Link(LinkMessage::Standby) if self.is_holder_link(id) => {
+                    self.handle_replicas(payload)
+                }
                 Message::Link(message) if self.is_holder_link(id) => {
                     self.handle_holder_message(id, message, now)?;
                 }
@@ -111,6 +114,7 @@ impl<T> Upstream<T> {
                     tunnel.wire_version = tunnel.wire_version.max(link_version);
                     holder.handle_attach(start);
                 }
+                self.end_search();
                 // The holder runs, and repeats `Prepare` if its move is still pending.
                 let is_standby_lost = self.standby.as_ref().is_none_or(|it| it.link().is_none());
                 if is_standby_lost && self.prepare_deadline.is_none() {
@@ -122,7 +126,6 @@ impl<T> Upstream<T> {
                     tunnel.are_datagrams_paused = is_paused;
                 }
             }
-            LinkMessage::Standby => {}
             LinkMessage::Resend => self.attach_holder(),
             LinkMessage::UnknownTunnel => {
                 self.reset_tunnel(AbortReason::UnknownTunnel, CloseReason::Obsolete, now);
@@ -195,10 +198,10 @@ impl<T> Upstream<T> {
 
     pub(super) fn is_valid_target(&self, target: &Placement) -> bool {
         self.holder().is_some_and(|holder| target.epoch > holder.epoch)
-            && (self.granted_target == Some(*target)
-                || self
-                    .private_pools
-                    .iter()
-                    .any(|pool| pool.contains(&target.private_address.ip())))
+            && (self.granted_target == Some(*target) || self.is_in_pools(target))
+    }
+
+    pub(super) fn is_in_pools(&self, placement: &Placement) -> bool {
+        self.private_pools.iter().any(|pool| pool.contains(&placement.private_address.ip()))
     }
 }

@@ -3,6 +3,7 @@
 mod dialer;
 mod flush;
 mod input;
+mod search;
 mod state;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 use dialer::{Dialer, Request};
 use flush::FlushProgress;
 use ipnet::IpNet;
+use search::Search;
 pub use state::UpstreamState;
 
 use crate::{
@@ -55,6 +57,7 @@ pub struct Upstream<T> {
     /// The holder's link of the latest acknowledgement that answered no ping.
     keepalive_link: Option<LinkId>,
     flush: FlushProgress,
+    search: Search,
     next_link_id: u64,
     actions: VecDeque<Action<T>>,
 }
@@ -99,6 +102,7 @@ impl<T> Upstream<T> {
             tunnel_deadline: None,
             keepalive_link: None,
             flush: FlushProgress::default(),
+            search: Search::default(),
             next_link_id: 0,
             actions: VecDeque::new(),
         };
@@ -203,6 +207,7 @@ impl<T> Upstream<T> {
         let placement = dialer.placement;
         if is_holder {
             self.tunnel_deadline.get_or_insert(now + self.settings.tunnel_timeout);
+            self.search.handle_holder_loss(now);
             // The source may release and exit before it is reached again.
             if let Some(target) = self.lost_standby.take() {
                 self.standby = Some(Dialer::new(target, now));
@@ -271,6 +276,7 @@ impl<T> Upstream<T> {
             .map(|dialer| dialer.next_timeout(&self.settings))
             .chain(self.prepare_deadline)
             .chain(self.tunnel_deadline)
+            .chain(self.search.next_dial_time)
             .chain(self.tunnel.as_ref().and_then(Tunnel::next_timeout))
             .min()
     }
@@ -281,6 +287,7 @@ impl<T> Upstream<T> {
             self.answer_prepare(false);
         }
         self.expire_tunnel(now);
+        self.advance_search(now);
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.handle_timeout(now);
         }
@@ -333,6 +340,7 @@ impl<T> Upstream<T> {
         self.flush = FlushProgress::default();
         let holder = standby.unwrap_or_else(|| Dialer::new(placement, now));
         if let Some(previous) = self.holder.replace(holder) {
+            self.search.handle_holder_change(&previous.placement, &placement);
             self.drop_dialer(previous);
             self.actions.push_back(Action::Moved { epoch, freeze_duration: freeze });
         }

@@ -80,6 +80,7 @@ impl<T> Upstream<T> {
             tunnel_deadline: state.tunnel_timeout.map(|timeout| now + timeout),
             keepalive_link: None,
             flush: FlushProgress::default(),
+            search: Default::default(),
             next_link_id: state.next_link_id,
             actions: VecDeque::new(),
         };

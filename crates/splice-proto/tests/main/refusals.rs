@@ -55,7 +55,9 @@ fn is_delivered(fixture: &mut Fixture, port: u16, stamp: Option<(u128, u64)>) ->
 fn relay_refusals(fixture: &mut Fixture, refusals: &Refusals) -> Option<Message> {
     let (instance, mut output) = (&mut fixture.instances[0], Vec::new());
     let link = instance.accept_link("relay".into());
-    assert!(instance.poll_input(link, &mut &*refusals.encode_relay(Incarnation(2))).is_none());
+    assert!(
+        instance.poll_input(link, &mut &*refusals.encode_relay(Incarnation(2), None)).is_none()
+    );
     instance.write_output(link, &mut output, usize::MAX);
     instance.handle_link_closed(link);
     Message::decode(&output).unwrap().map(|decoded| decoded.message)

@@ -51,6 +51,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_refusals(&view.refusals);
         self.handle_replica_view(view, driver);
+        self.context.holder.set_min_extension_epoch(view.min_redirect_epoch);
+        self.limit_redirects();
         self.context.holder.handle_route(route);
         self.context.holder.handle_route_propagated(view.propagated_epoch);
         self.apply_actions(driver);
@@ -84,7 +86,15 @@ impl<S: Service, K: Socket> Instance<S, K> {
         tracing::info!(should_wait, "received SIGTERM");
         self.lifecycle.termination_deadline =
             Some(if should_wait { now + options.termination_timeout } else { now });
+        self.limit_redirects();
         self.advance_termination(driver);
+    }
+
+    /// An extended redirect would delay the shutdown of the host.
+    fn limit_redirects(&mut self) {
+        if self.lifecycle.termination_deadline.is_some() {
+            self.context.holder.set_min_extension_epoch(None);
+        }
     }
 
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.

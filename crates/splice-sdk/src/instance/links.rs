@@ -7,9 +7,10 @@ use splice_proto::{
     budget::Reservation,
     frame::{LinkMessage, Message},
     holder::Holder,
-    id::LinkId,
+    id::{Incarnation, LinkId},
     link::CloseReason,
     link_sharing::{CHANNEL_COUNT, ChannelInput, Channels, write_channel},
+    replica_drop::{LinkStart, ReplicaDrop},
     tracked_map::TrackedMap,
 };
 
@@ -43,6 +44,10 @@ struct LinkSocket<K> {
     links: [Option<LinkId>; CHANNEL_COUNT],
     /// The start of an incomplete message.
     partial_input: Vec<u8>,
+    /// The first messages have been read, or have shown whether they relay the drop of a replica.
+    is_identified: bool,
+    /// `partial_input` has whole messages.
+    has_peeked_input: bool,
     /// Output that the socket did not accept.
     blocked_output: Vec<u8>,
     /// Whole messages, each batch with the sequence number of the checkpoint that covers it. The
@@ -70,6 +75,8 @@ impl<K: Socket> Links<K> {
             channels: Channels::for_instance(),
             links: [Some(link), None],
             partial_input: Vec::new(),
+            is_identified: false,
+            has_peeked_input: false,
             blocked_output: Vec::new(),
             held_output: VecDeque::new(),
         };
@@ -99,7 +106,25 @@ impl<K: Socket> Links<K> {
     }
 
     pub(super) fn has_input(&self) -> bool {
-        self.sockets.iter_dirty().any(|(_, socket)| socket.stream.is_readable())
+        self.sockets.iter_dirty().any(|(_, socket)| socket.has_input())
+    }
+
+    pub(super) fn has_unidentified_input(&self) -> bool {
+        self.is_gated
+            && self.sockets.iter_dirty().any(|(_, it)| !it.is_identified && it.stream.is_readable())
+    }
+
+    /// While the gate is closed, reads the start of each new link without delivering it. Returns the
+    /// drops that those links relay, each with its gateway.
+    pub(super) fn peek_drops(&mut self, buffer: &mut K::Buffer) -> Vec<(Incarnation, ReplicaDrop)> {
+        let mut drops = Vec::new();
+        if self.is_gated {
+            self.sockets.update_dirty(|_, socket| {
+                drops.extend(socket.peek_drop(buffer));
+                true
+            });
+        }
+        drops
     }
 
     /// Reads one batch from each link and delivers its events.
@@ -110,6 +135,9 @@ impl<K: Socket> Links<K> {
         context: &mut Context,
     ) {
         let failed_keys = visit_dirty_sockets(&mut self.sockets, |key, socket| {
+            if self.is_gated && !socket.is_identified {
+                return Ok(true);
+            }
             socket.read_input(key, &mut self.socket_keys, buffer, service, context).map(|()| true)
         });
         failed_keys.into_iter().for_each(|key| self.remove_socket(key, &mut context.holder));
@@ -124,7 +152,7 @@ impl<K: Socket> Links<K> {
             let holder = (!self.is_gated).then_some(&mut *holder);
             let is_flushed =
                 socket.write_output(&mut self.write_buffer, self.released_sequence, holder)?;
-            Ok(!is_flushed || socket.stream.is_readable() || !socket.held_output.is_empty())
+            Ok(!is_flushed || socket.has_input() || !socket.held_output.is_empty())
         });
         failed_keys.into_iter().for_each(|key| self.remove_socket(key, holder));
         holder.end_turn();
@@ -216,6 +244,25 @@ impl<K: Socket> LinkSocket<K> {
         self.links.iter().position(|&it| it == Some(link))
     }
 
+    fn has_input(&self) -> bool {
+        self.has_peeked_input || self.stream.is_readable()
+    }
+
+    fn peek_drop(&mut self, buffer: &mut K::Buffer) -> Option<(Incarnation, ReplicaDrop)> {
+        if self.is_identified || !self.stream.is_readable() {
+            return None;
+        }
+        // `read_input` gets an error again, and closes the socket.
+        let start = self.stream.read(buffer, BATCH_BYTES).map_or(LinkStart::Other, |input| {
+            self.partial_input.extend_from_slice(input);
+            LinkStart::decode(&self.partial_input)
+        });
+        self.is_identified = start != LinkStart::Incomplete;
+        self.has_peeked_input = self.is_identified;
+        let LinkStart::ReplicaDrop(gateway, replica_drop) = start else { return None };
+        Some((gateway, replica_drop))
+    }
+
     fn read_input(
         &mut self,
         key: LinkId,
@@ -224,13 +271,16 @@ impl<K: Socket> LinkSocket<K> {
         service: &mut impl Service,
         context: &mut Context,
     ) -> io::Result<()> {
-        if !self.stream.is_readable() {
-            return Ok(());
+        let mut input = &[][..];
+        if !std::mem::take(&mut self.has_peeked_input) {
+            if self.stream.is_readable() {
+                input = self.stream.read(buffer, BATCH_BYTES)?;
+            }
+            if input.is_empty() {
+                return Ok(());
+            }
         }
-        let mut input = self.stream.read(buffer, BATCH_BYTES)?;
-        if input.is_empty() {
-            return Ok(());
-        }
+        self.is_identified = true;
         let mut joined_input = std::mem::take(&mut self.partial_input);
         if !joined_input.is_empty() {
             joined_input.extend_from_slice(input);

@@ -156,6 +156,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.read_channel();
         self.advance_relay(driver);
         self.read_acknowledgements(driver);
+        self.read_relayed_drops(driver);
         self.advance_replica(driver);
         self.apply_actions(driver);
         if !self.is_paused() {
@@ -221,6 +222,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.exit_reason().is_some()
             || (has_tasks || self.context.has_queued_events()) && self.is_delivering()
             || self.links.has_input() && !self.is_paused()
+            || self.links.has_unidentified_input()
             || self.can_promote() && self.target.is_none() && self.context.holder.is_promoted()
     }
 
@@ -270,6 +272,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 }
                 Action::Released { target, freeze_duration } => {
                     self.start_release(target.epoch, freeze_duration, driver);
+                }
+                Action::RedirectExtended { epoch } => {
+                    driver.queue_report(InstanceReport::RedirectExtended { epoch })
                 }
                 Action::Unbind(placement) => {
                     driver.unbind_address(&placement);

@@ -9,7 +9,7 @@ use std::{
 };
 
 use splice_api::{InstanceReport, InstanceView, SLOW_CHECKPOINT_INTERVAL_MS};
-use splice_proto::{id::Epoch, route::Placement};
+use splice_proto::{id::Epoch, replica_drop::ReplicaDrop, route::Placement};
 
 use super::{Driver, Instance, Socket};
 use crate::{
@@ -122,9 +122,13 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if holder.is_none_or(|holder| holder.instance_id != instance_id) {
             return;
         }
+        self.context
+            .holder
+            .announce_replicas(view.replica.into_iter().chain(view.next_replica).collect());
         let replication = &mut self.replication;
-        replication.next_replica = view.replica.filter(|it| it.epoch > replication.epoch);
-        replication.dropped_epoch = view.dropped_replica_epoch;
+        replication.dropped_epoch = replication.dropped_epoch.max(view.dropped_replica_epoch);
+        let min_epoch = replication.epoch.max(replication.dropped_epoch);
+        replication.next_replica = view.replica.filter(|it| it.epoch > min_epoch);
         // Control has no way to promote a replica for which the gate has never closed.
         let is_listed = view.replica.is_some_and(|it| it.epoch == replication.epoch);
         if view.dropped_replica_epoch >= replication.epoch || !is_listed && !self.is_gated() {
@@ -134,6 +138,22 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 self.context.peak_delay.record_expiry(self.context.now);
             }
             self.open_gate(driver);
+        }
+    }
+
+    /// Applies the drops that gateways relay, also while no link is read.
+    pub(super) fn read_relayed_drops(&mut self, driver: &mut impl Driver) {
+        for (gateway, ReplicaDrop { holder_id, epoch }) in
+            self.links.peek_drops(&mut self.read_buffer)
+        {
+            let holder = &self.context.holder;
+            if holder_id == holder.placement().instance_id && !holder.is_gateway_removed(gateway) {
+                self.replication.dropped_epoch = self.replication.dropped_epoch.max(epoch);
+                self.replication.next_replica.take_if(|replica| replica.epoch <= epoch);
+                if epoch >= self.replication.epoch {
+                    self.open_gate(driver);
+                }
+            }
         }
     }
 

@@ -210,7 +210,7 @@ impl Gateway {
             {
                 let socket = listener.connect_socket(Some(self.name.clone()));
                 socket.write_if_ready(|output, _| {
-                    output.extend(relay.refusals.encode_relay(self.incarnation))
+                    output.extend(relay.refusals.encode_relay(self.incarnation, relay.replica_drop))
                 });
                 self.relays.push((relay, socket));
             }

@@ -112,6 +112,9 @@ define_layouts! {
         MoveProtection {
             can_checkpoint: bool,
         },
+        RedirectExtended {
+            epoch: Epoch,
+        },
     }
 
     struct AgentHeartbeat {

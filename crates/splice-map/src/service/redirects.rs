@@ -1,0 +1,63 @@
+//! Redirects that outlast their moves, because a gateway with clients has not followed them.
+
+use serde::{Deserialize, Serialize};
+use splice_api::{Directive, MoveOutcome, MovePhase};
+use splice_proto::id::{Epoch, InstanceId, MapVersion};
+
+use super::{InstanceRecord, MoveRecord, ServiceRecord};
+use crate::state::Cluster;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Redirects {
+    /// No placement below this epoch may extend its redirect.
+    pub min_epoch: Epoch,
+    /// Set while a redirect is extended. A gateway that has applied this version does not need it.
+    pub route_version: Option<MapVersion>,
+}
+
+impl ServiceRecord {
+    /// Iterates over the instances that may listen on a released placement.
+    pub fn iter_redirecting_instances(&self) -> impl Iterator<Item = &InstanceRecord> {
+        self.instances.iter().filter(|instance| match instance.directive {
+            Directive::Run => instance.addresses.len() > 1,
+            directive => directive == Directive::Retire,
+        })
+    }
+
+    /// Ends the extended redirects of the placements below `epoch`.
+    pub fn end_redirects(&mut self, epoch: Epoch, cluster: &Cluster) {
+        self.redirects.min_epoch = self.redirects.min_epoch.max(epoch);
+        self.redirects.route_version.take_if(|_| epoch == self.holder_epoch);
+        self.view_version = cluster.version;
+    }
+
+    /// Finishes the move from the placement of `epoch`, so that a dead gateway delays no operation.
+    pub(super) fn handle_extended_redirect(
+        &mut self,
+        instance_id: InstanceId,
+        epoch: Epoch,
+        cluster: &mut Cluster,
+    ) {
+        if epoch < self.redirects.min_epoch {
+            return;
+        }
+        self.redirects.route_version = Some(self.route.version);
+        let is_from_placement = |record: &&MoveRecord| {
+            record
+                .attempt
+                .as_ref()
+                .is_some_and(|it| (it.source.instance_id, it.source.epoch) == (instance_id, epoch))
+        };
+        let move_id =
+            self.iter_moves(MovePhase::Retiring).find(is_from_placement).map(MoveRecord::id);
+        if let Some(move_id) = move_id {
+            self.finish_move(move_id, MoveOutcome::Completed, None, cluster);
+        }
+    }
+
+    pub(super) fn prune_redirects(&mut self) {
+        if self.iter_redirecting_instances().next().is_none() {
+            self.redirects.route_version = None;
+        }
+    }
+}
