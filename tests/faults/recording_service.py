@@ -33,7 +33,7 @@ class RecordingService(Service):
         self.recorder.pass_breakpoint("list_parts")
         return [0]
 
-    def snapshot_part(self, key: int) -> bytes:
+    def snapshot_part(self, key: int) -> bytes | None:
         return b"part"
 
     def restore_part(self, key: int, part: bytes | None) -> None:
