@@ -22,6 +22,9 @@ pub const MAX_CONNECTION_TEXT_BYTES: usize = 8 << 10;
 /// Credit that a stream opened by the gateway has without a `Credit` frame.
 pub const INITIAL_CREDIT: u32 = 512;
 
+/// As the payload of a gateway's `Acknowledge`, it asks the holder to announce its replicas again.
+pub(crate) const REPLICAS_REQUEST: &[u8] = &[0];
+
 const LENGTH_BYTES: usize = 2;
 
 /// Anything that crosses a link.

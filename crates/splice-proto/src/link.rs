@@ -105,8 +105,12 @@ impl Link {
 
     /// Acknowledges what `tunnel` has received, or nothing if this link is not attached to one.
     pub fn send_acknowledgement<T>(&mut self, tunnel: Option<&mut Tunnel<T>>) {
+        self.acknowledge_with_payload(tunnel, &[]);
+    }
+
+    pub fn acknowledge_with_payload<T>(&mut self, tunnel: Option<&mut Tunnel<T>>, payload: &[u8]) {
         let position = self.send_cursor.and(tunnel).map_or(0, Tunnel::take_acknowledgement);
-        self.send_message(LinkMessage::Acknowledge(position));
+        self.send_with_payload(LinkMessage::Acknowledge(position), payload);
     }
 
     /// Applies `frame`, the first `size` bytes of `input`, if it is the next one that `tunnel`

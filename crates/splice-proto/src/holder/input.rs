@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{Holder, OwnedTunnel, Owner, Phase, find_tunnel};
 use crate::{
-    frame::{AbortReason, Decoded, Hello, LinkMessage, Message, ProtocolError},
+    frame::{AbortReason, Decoded, Hello, LinkMessage, Message, ProtocolError, REPLICAS_REQUEST},
     id::{LinkId, TunnelId},
     link::CloseReason,
     route::Placement,
@@ -70,6 +70,9 @@ impl<T> Holder<T> {
                     *input = &input[size..];
                     if let LinkMessage::Acknowledge(_) = message {
                         self.requested_interval.handle_payload(id, payload, self.now);
+                        if payload == REPLICAS_REQUEST && !self.announced_replicas.is_empty() {
+                            self.send_replicas(id);
+                        }
                     }
                     self.handle_link_message(id, message)?;
                 }

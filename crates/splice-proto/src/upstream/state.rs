@@ -16,7 +16,7 @@ use super::{
     flush::FlushProgress,
 };
 use crate::{
-    frame::GatewayProcess,
+    frame::{GatewayProcess, REPLICAS_REQUEST},
     id::{Generation, LinkId},
     route::Placement,
     settings::Settings,
@@ -87,7 +87,8 @@ impl<T> Upstream<T> {
         // A checkpoint does not record which input is acknowledged.
         let link = upstream.holder.as_mut().and_then(Dialer::link_mut);
         if let Some(link) = link.filter(|link| link.receive_cursor.is_some()) {
-            link.send_acknowledgement(upstream.tunnel.as_mut());
+            // The state has no field for the holder's replicas.
+            link.acknowledge_with_payload(upstream.tunnel.as_mut(), REPLICAS_REQUEST);
         }
         Ok(upstream)
     }

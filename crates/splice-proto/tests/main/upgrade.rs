@@ -37,3 +37,21 @@ fn target_whose_veto_was_lost_is_dialled_after_the_source_has_exited() {
     fixture.advance_time(Duration::from_secs(1));
     assert!(fixture.pipes.iter().any(|pipe| pipe.instance_index == 1), "the target is not dialled");
 }
+
+#[test]
+fn announced_replica_is_dialled_after_the_holder_is_lost() {
+    let mut fixture = Fixture::new();
+    fixture.instances[1].become_replica();
+    fixture.instances[0].announce_replicas(vec![create_placement(1)]);
+    fixture.run_until_idle();
+    upgrade_gateway(&mut fixture);
+    fixture.run_until_idle();
+    fixture.unreachable_epochs = vec![0];
+    fixture.cut_links(|_| true);
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(
+        fixture.pipes.iter().any(|pipe| pipe.instance_index == 1),
+        "the replica is not dialled"
+    );
+    assert!(!fixture.instances[1].is_promoted());
+}
