@@ -12,4 +12,4 @@ reaches.
 **Cost:** More refusals.
 
 **Test:** `test_delayed_work_of_a_lifespan_task_refuses_the_move` in `tests/test_asgi_tasks.py`, and
-`test_loss_refuses_the_move` in `tests/test_asgi_identity.py`.
+`test_unrelated_activation_hook_does_not_excuse_a_lost_task` in `tests/test_asgi_identity.py`.

@@ -162,6 +162,9 @@ def test_large_changed_variable_refuses_moves(
     result = service.cluster.run_command("move", service.name, check=False)
     assert f"`{name}` has changed, and is too large for the pause" in result.stderr
     service.cluster.run_command("move", service.name, "--force")
+    with pytest.raises(ConnectionClosed, match="received 1012"):
+        service.client.recv(60)
+    service.client = service.connect_client("/")
     assert service.query_variable("products") == ["new"]
 
 

@@ -14,7 +14,6 @@ import pickle
 import re
 import sys
 import time
-import uuid
 import zlib
 from collections.abc import Collection, Container, Iterable, Iterator
 from types import CodeType
@@ -23,6 +22,13 @@ from typing import Any, NamedTuple, cast
 from .._blockers import POLL_INTERVAL_S
 from .._state import MoveRefusedError, logger
 from ._anchors import Anchors
+from ._bindings import (
+    collect_locals,
+    encode_bindings,
+    has_identifier,
+    is_identifier,
+    is_regenerated,
+)
 from ._changes import Changes, ChangeTracker, describe_large_variable, record_baseline
 from ._code import list_stored_names
 from ._exclusions import Exclusions
@@ -47,24 +53,21 @@ from ._nodes import (
     Encoder,
     Node,
     dump_value,
-    get_attributes,
     get_kind,
     list_items,
 )
 from ._usage import RANDOM_NAMES
-from ._variables import MAX_COUNTER
 from ._waits import Wait, is_in_loop, list_awaits
 from ._websocket import WebSocket
 
-TOKEN_PATTERN = re.compile(r"[0-9a-f]{6}|[\w-]{11}")
 ADDRESS_PATTERN = re.compile(rb"\bid\(")
-WORDS_PATTERN = re.compile(r"(?:[A-Z]?[a-z]++(?![A-Z])|[\W_])*+|[A-Z_]*")
 # An integer this close to the current Unix time is a timestamp.
 MAX_RESTART_AGE_S = 60
 # How long the last merge waits for the endpoints that only send to reach their loops.
 SENDER_TIMEOUT_S = 1
 ENVIRONMENT_NAMES = {"environ", "getenv"}
 FILE_NAMES = {"open", "read_text", "read_bytes"}
+OMITTED = Node("resource", "value", None, "omitted", 0, [], {})
 DELETED = Node("deleted", "deleted variable", None, None, 0, [], {})
 
 
@@ -112,6 +115,7 @@ class Globals:
         # With `id(websocket)` as a key, even a parameter has another value after a restart.
         self._uses_addresses = any(ADDRESS_PATTERN.search(it) for it in namespaces.sources)
         self._changes = Changes({}, [], set())
+        self._lost_keys: list[Key] = []
         # What is merged after the restarts of the endpoints that only send.
         self._counters: dict[Key, Any] = {}
         self._late_nodes: dict[Key, Any] = {}
@@ -193,6 +197,7 @@ class Globals:
         }
         deleted_keys = self._initial_values.keys() - values.keys()
         variables |= {key: (0, DELETED) for key in deleted_keys if key[1].isidentifier()}
+        variables |= dict.fromkeys(self._lost_keys, (0, OMITTED))
         initial_dumps = {key: dump for key in variables if (dump := self._get_plain_dump(key))}
         for key in self._list_random_keys() & initial_dumps.keys() & values.keys():
             initial_dumps[key] = dump_value(values[key], encoder)
@@ -282,7 +287,8 @@ class Globals:
                 if is_forced or key in capture.cache_keys:
                     logger.warning("%s", cause)
                 if key not in capture.cache_keys:
-                    faults += ((it, cause) for it in (list_streams(node) if is_forced else [0]))
+                    streams = list_streams(node) if is_forced else set()
+                    faults += ((it, cause) for it in streams or [0])
         return faults
 
     async def merge_late_variables(self) -> None:
@@ -310,19 +316,21 @@ class Globals:
             return False
         return self._host.tasks.classify_task(sender.task) is Wait.WORK
 
-    def _check_lost_keys(self, keys: list[Key]) -> None:
-        causes = list(map(describe_large_variable, keys))
-        causes += (
-            f"the cached results of `{path.rpartition(':')[2]}` may have changed, and cannot move; "
-            "keep them in a dict, or name the function in `local_variables`"
-            for path, holder in self.namespaces.holders.items()
-            if has_cached_containers(holder) and not self._exclusions.is_excluded((path, "()"))
-            if self._tracker.may_change((path, "()"))
-        )
-        for cause in causes:
+    def _check_lost_keys(self, large_keys: list[Key]) -> None:
+        causes = {key: describe_large_variable(key) for key in large_keys}
+        for path, holder in self.namespaces.holders.items():
+            key = path, "(results)"
+            is_candidate = has_cached_containers(holder) and not self._exclusions.is_excluded(key)
+            if is_candidate and self._tracker.may_change((path, "()")):
+                causes[key] = (
+                    f"the cached results of `{path.rpartition(':')[2]}` may have changed, and "
+                    "cannot move; keep them in a dict, or name the function in `local_variables`"
+                )
+        for cause in causes.values():
             if not self._host.instance.is_move_forced:
                 raise MoveRefusedError(cause)
             logger.warning("a forced move loses state: %s", cause)
+        self._lost_keys = list(causes)
 
     def _select_counters(
         self, variables: dict[Key, tuple[int, Any]], awaits: Collection[Await]
@@ -504,61 +512,12 @@ def is_flat(node: Any) -> bool:
     return all(type(it) in SCALAR_TYPES or getattr(it, "kind", "") == "data" for it in members)
 
 
-def is_identifier(value: object) -> bool:
-    if type(value) is str:
-        return bool(TOKEN_PATTERN.search(value))
-    return type(value) is uuid.UUID or (type(value) is int and value > MAX_COUNTER)
-
-
-def has_identifier(state: dict[str, Any]) -> bool:
-    return any(map(is_identifier, state.values()))
-
-
-def is_regenerated(old_value: object, new_value: object) -> bool:
-    """One random token may resemble words, but hardly both."""
-    values = (old_value, new_value)
-    are_words = all(
-        type(it) is str and WORDS_PATTERN.fullmatch(it) and it.strip("abcdef") for it in values
-    )
-    return not are_words and all(map(is_identifier, values))
-
-
 def is_counter(node: Any) -> bool:
     """Return whether `node` is a number, or a mapping of names to numbers."""
     if type(node) is Node and node.kind == "mapping":
         has_names = all(type(it) is str and not is_regenerated(it, it) for it in node.items[::2])
         return has_names and all(type(it) in (int, float) for it in node.items[1::2])
     return type(node) in (int, float) and not is_identifier(node)
-
-
-def collect_locals(websocket: WebSocket, opaque_ids: Container[int] = ()) -> dict[str, Any]:
-    """Return what the endpoint reads later, with the attributes of objects outside `opaque_ids`."""
-    values = websocket.get_live_variables()
-    for name, value in websocket.state.items():
-        if is_identifier(value):
-            values[f".{name}"] = value
-    for name, value in list(values.items()):
-        if type(value) in SCALAR_TYPES:
-            continue
-        kind = get_kind(type(value))
-        values[name] = id(value) if kind == "connection" else value
-        if kind == "object" and id(value) not in opaque_ids:
-            values |= {f"{name}.{key}": it for key, it in get_attributes(value).items()}
-    return values
-
-
-def encode_bindings(
-    websocket: WebSocket, encoder: Encoder, anchor_ids: Container[int]
-) -> dict[str, Any]:
-    bindings = {}
-    for name, value in collect_locals(websocket, encoder.nodes).items():
-        if type(value) in SCALAR_TYPES or type(value) is uuid.UUID:
-            bindings[name] = value
-        elif known := encoder.nodes.get(id(value)):
-            bindings[name] = known[1]
-        elif id(value) in anchor_ids:
-            bindings[name] = encoder.encode_reference(value)
-    return bindings
 
 
 def compute_program_checksum(namespaces: Namespaces) -> int:
