@@ -82,7 +82,7 @@ export async function waitForBlockers<T>(
   }
 }
 
-async function runQueuedCallbacks(): Promise<void> {
+export async function runQueuedCallbacks(): Promise<void> {
   const deadline = performance.now() + CALLBACK_TIMEOUT_MS;
   const hasResource = (type: string) => process.getActiveResourcesInfo().includes(type);
   await timers.setImmediate();

@@ -2,6 +2,7 @@
 
 import { setTimeout } from "node:timers/promises";
 
+import { runInNewScope } from "./async-scope.js";
 import { callWhenIdle, isPending, resolveResult } from "./awaiting.js";
 import { ClientEvents } from "./clients.js";
 import { parseJson } from "./codec.js";
@@ -36,6 +37,10 @@ export class Dispatcher {
       this.#clients.dispatchEvent(type, id, payload);
       return;
     }
+    return runInNewScope(() => this.#dispatchStep(type, id, payload));
+  }
+
+  #dispatchStep(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
     switch (type) {
       case Event.Part:
         return this.#target.restorePart(id, payload);
@@ -84,12 +89,17 @@ export class Dispatcher {
 
   #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {
     this.#endHandover();
+    // The holder of an earlier generation may have handled what a standby has received.
+    if (instance.generation > 1)
+      for (const it of this.state.subscriptions.values()) it.discardEarlyMessages();
     return this.#resumeInputAfter(this.service.handleActivate?.(instance), "handleActivate");
   }
 
   #handleResume(): Promise<unknown> | undefined {
     this.#endHandover();
-    return this.#resumeInputAfter(this.service.handleAbort?.(), "handleAbort");
+    const handleAbort = async () => this.service.handleAbort?.();
+    const logError = (error: unknown) => console.error("the service failed in handleAbort:", error);
+    return this.#resumeInputAfter(handleAbort().catch(logError), "handleAbort");
   }
 
   #endHandover(): void {
@@ -107,10 +117,15 @@ export class Dispatcher {
     resumeInput();
   }
 
+  async #waitUntilIdle(): Promise<void> {
+    const isBusy = () => this.state.phase !== "stopped" && this.service.hasRunningWork?.();
+    while (await callWhenIdle(this.state, isBusy)) await setTimeout(1);
+  }
+
   async #handleStop(reason: StopReason): Promise<void> {
     if (reason === "terminated" || reason === "finished") {
       const timeout = setTimeout(TERMINATION_TIMEOUT_MS, undefined, { ref: false });
-      await Promise.race([callWhenIdle(this.state, () => {}), timeout]);
+      await Promise.race([this.#waitUntilIdle(), timeout]);
     }
     this.stopService();
     await resolveResult(this.service.handleStop?.(reason), "handleStop");

@@ -2,8 +2,6 @@
 
 /** Work of this age is reported as blocking, and `Drain` waits no longer for it. */
 export const BLOCKING_AGE_MS = 5000;
-/** How long the pause of a forced move waits for work. The freeze timeout is 1 s by default. */
-export const FORCED_WAIT_MS = 300;
 
 /** Ends a move with its cause. Unlike after another error, the move is not tried again. */
 export class MoveRefusedError extends Error {
@@ -44,8 +42,9 @@ export class Holds {
     }
   }
 
-  abandonHolds(): void {
-    for (const entry of [...this.#entries]) {
+  /** Interrupts the holds from before `time`. */
+  abandonHolds(time: number): void {
+    for (const entry of [...this.#entries].filter(({ startTime }) => startTime <= time)) {
       console.warn(`a forced move abandons ${entry.description}`);
       entry.interruptWork?.();
       entry.release();

@@ -2,8 +2,13 @@
 
 import type { EventEmitter } from "node:events";
 
+import { waitWithTimeout } from "./awaiting.js";
 import type { Context } from "./context.js";
 import type { Subscription, SubscriptionTransport } from "./subscription.js";
+
+/** After this long, a marker is also published on a connection of its own. */
+const PUBLISH_TIMEOUT_MS = 50;
+const SPARE_CONNECTION_TIMEOUT_MS = 1000;
 
 /** A client of either package. */
 export interface RedisClient extends Pick<EventEmitter, "on"> {
@@ -47,7 +52,7 @@ export function createRedisSubscription(
       names.delete(channel);
       return callCommand("Unsubscribe", channel);
     },
-    publish: (channel, text) => publisher.publish(channel, text),
+    publish: (channel, text) => publishMarker(publisher, channel, text),
     handleMessage,
   };
   const subscription = context.createSubscription(name, transport);
@@ -59,6 +64,30 @@ export function createRedisSubscription(
   for (const event of ["reconnecting", "end"])
     subscriber.on(event, () => subscription.reportDisconnect());
   return subscription;
+}
+
+/** `publisher` may be waiting for a slow command. Both sides of a move ignore a second marker. */
+async function publishMarker(publisher: RedisClient, channel: string, text: string): Promise<void> {
+  const publication = publisher.publish(channel, text);
+  if (await waitWithTimeout(publication, PUBLISH_TIMEOUT_MS)) return;
+  const client = (await duplicateClient(publisher)).on("error", () => {}) as unknown as RedisClient;
+  const repetition = callMethod(client, "connect").then(() => client.publish(channel, text));
+  const close = () => closeClient(client);
+  waitWithTimeout(repetition, SPARE_CONNECTION_TIMEOUT_MS).then(close, close);
+  await Promise.any([publication, repetition]);
+}
+
+/** @internal Returns a client like `template` that is not connected, and never reconnects. */
+export function duplicateClient(template: RedisClient): Promise<RedisClient> {
+  const options = isNodeRedis(template)
+    ? { socket: { ...Reflect.get(template, "options")?.socket, reconnectStrategy: false } }
+    : { retryStrategy: null, lazyConnect: true };
+  return callMethod(template, "duplicate", options);
+}
+
+/** @internal */
+export function closeClient(client: RedisClient): void {
+  callMethod(client, "destroy" in client ? "destroy" : "disconnect").catch(() => {});
 }
 
 /** @internal */

@@ -18,13 +18,18 @@ import {
 } from "./frames.js";
 import { BLOCKING_AGE_MS } from "./holds.js";
 import type { Awaitable, Service } from "./service.js";
+import { SocketWriter } from "./socket-writer.js";
 import { InstanceState } from "./state.js";
 import { describeValue } from "./values.js";
 import { warmUpLibrary } from "./warm-up.js";
 
 /** @internal */
 export const SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET";
+/** @internal The test kit sets it for its programs. */
+export const TEST_KIT_VARIABLE = "SPLICE_TEST_KIT";
 const BLOCKER_REPORT_INTERVAL_MS = 1000;
+/** A process that is neither active nor a target after this long is a standby. */
+const STANDBY_DELAY_MS = 5000;
 
 /** @internal */
 export const sidecarSockets = new WeakSet<Socket>();
@@ -37,7 +42,8 @@ export async function serve(
   if (!path) throw new Error(`${SOCKET_VARIABLE} is not set; run this with "splice sidecar --"`);
   const socket = new Socket();
   sidecarSockets.add(socket);
-  const state = new InstanceState(new FrameWriter((bytes) => socket.write(bytes)));
+  const socketWriter = new SocketWriter(socket);
+  const state = new InstanceState(new FrameWriter((bytes) => socketWriter.writeBytes(bytes)));
   const context = new Context(state);
   const service = await createService(context);
   if (!service) throw new TypeError(`createService returned ${describeValue(service)}`);
@@ -46,9 +52,19 @@ export async function serve(
   socket.connect(path);
   sendHello(service, state);
   const blockerReports = startBlockerReports(service, state);
+  const standbyTimer = setTimeout(() => {
+    for (const subscription of state.subscriptions.values()) subscription.discardEarlyMessages();
+  }, STANDBY_DELAY_MS).unref();
+  const flushOutput = () => {
+    state.writer.flushFrames();
+    socketWriter.flushSynchronously();
+  };
+  process.on("exit", flushOutput);
   try {
     await dispatchUntilStopped(socket, dispatcher, state);
   } finally {
+    process.off("exit", flushOutput);
+    clearTimeout(standbyTimer);
     clearInterval(blockerReports);
     socket.destroy();
     dispatcher.stopService();

@@ -1,5 +1,8 @@
 /** Runs the handlers of each stream, connection and timer one at a time, in order. */
 
+import type { AsyncResource } from "node:async_hooks";
+
+import { createScope } from "./async-scope.js";
 import { isPending, resolveResult } from "./awaiting.js";
 import { copyUnpooled, FrameWriter } from "./codec.js";
 import type { Context } from "./context.js";
@@ -42,6 +45,8 @@ class EventQueue {
 /** A queue's key is the id of its stream or connection. All other keys are negative. */
 export class Scheduler {
   #queues = new Map<number, EventQueue>();
+  /** The asynchronous context of each open stream and connection. */
+  #scopes = new Map<number, AsyncResource>();
   /** Streams and connections that were reset for an error. Their input is discarded. */
   #failedKeys = new Set<number>();
   /** The closes that wait for the handlers of their connection's streams. */
@@ -200,8 +205,11 @@ export class Scheduler {
       if (INPUT_EVENTS.includes(type)) return;
       if (CLOSE_EVENTS.includes(type)) this.#failedKeys.delete(key);
     }
+    const scope = this.#scopes.get(key) ?? createScope();
+    if (CLOSE_EVENTS.includes(type)) this.#scopes.delete(key);
+    else if (INPUT_EVENTS.includes(type)) this.#scopes.set(key, scope);
     try {
-      const result = this.handlers[type]?.(id, payload);
+      const result = scope.runInAsyncScope(() => this.handlers[type]?.(id, payload));
       if (isPending(result)) return this.#awaitHandler(key, type, id, result);
     } catch (error) {
       this.#handleError(key, type, id, error);

@@ -92,7 +92,7 @@ export interface MoveInfo {
  * time, in order, and the snapshot waits for all handlers.
  *
  * An error in a handler of a stream or connection resets that stream or connection. One in
- * `handleTimer` is logged. One in a snapshot or restore method aborts the move. One in
+ * `handleTimer` or `handleAbort` is logged. One in a snapshot or restore method aborts the move. One in
  * `handleActivate` or `handleStop` rejects the promise of `serve`.
  * A handler's `Buffer` is a view of a larger one, so copy it before keeping it for long.
  */
@@ -123,8 +123,10 @@ export interface Service {
   handleDrain?(move: MoveInfo): unknown;
   /** A move's pause has begun. No client event follows, so end the work that waits for one. */
   handleFreeze?(move: MoveInfo): unknown;
-  /** @internal Delays the snapshot while it returns true. Runs after the subscriptions' cut. */
-  isBusy?(): boolean;
+  /** @internal Delays the snapshot, or the subscriptions' cut, while it returns true. */
+  isBusy?(isBeforeCut?: boolean): boolean;
+  /** @internal Delays the stop while it returns true. */
+  hasRunningWork?(): boolean;
   /** The move was aborted, before or after `handleFreeze`. The service is active. */
   handleAbort?(): unknown;
   /** The last call. */

@@ -2,21 +2,28 @@
 
 import { setTimeout } from "node:timers/promises";
 
-import { callWhenIdle, isPending, resolveResult, waitForBlockers } from "./awaiting.js";
+import {
+  callWhenIdle,
+  isPending,
+  resolveResult,
+  runQueuedCallbacks,
+  waitForBlockers,
+} from "./awaiting.js";
 import { encodeUint64s } from "./codec.js";
 import { type Failure, reportFailure } from "./failure.js";
 import { Event, Reply } from "./frames.js";
-import { BLOCKING_AGE_MS, FORCED_WAIT_MS, MoveRefusedError } from "./holds.js";
+import { BLOCKING_AGE_MS, MoveRefusedError } from "./holds.js";
 import type { Scheduler } from "./scheduler.js";
 import type { MoveInfo, Service } from "./service.js";
 import type { InstanceState } from "./state.js";
-import { SUBSCRIPTIONS_PART_KEY } from "./subscription.js";
+import { SUBSCRIPTIONS_PART_KEY, type Subscription } from "./subscription.js";
 import { checkWellFormed, normalizePayload } from "./values.js";
 
 // One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
 const SLICE_BYTES = 128 << 10;
 const SLICE_DURATION_MS = 1;
 const MAX_SNAPSHOT_ATTEMPTS = 5;
+const ABANDON_INTERVAL_MS = 100;
 
 /** Runs the steps of one move or one replica in order, while other events are still read. */
 export class Source {
@@ -119,14 +126,13 @@ export class Source {
     const { isForced, signal } = this.#move;
     this.scheduler.suspendQueues();
     await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
-    const abandonTimer = isForced
-      ? setInterval(() => this.state.holds.abandonHolds(), FORCED_WAIT_MS)
-      : undefined;
+    signal.throwIfAborted();
+    const abandonTimer = isForced ? this.#startAbandoningHolds() : undefined;
     try {
-      for (const subscription of this.state.subscriptions.values()) {
-        // A running handler may await a message, and what it publishes should precede the marker.
-        await this.#callWhenIdle(() => {});
-        await subscription.cutSource(isForced);
+      const subscriptions = [...this.state.subscriptions.values()];
+      if (subscriptions.length > 0) {
+        await this.#waitForClientWork(subscriptions);
+        await Promise.all(subscriptions.map((it) => it.cutSource(isForced)));
         signal.throwIfAborted();
         this.state.dirtyParts?.add(SUBSCRIPTIONS_PART_KEY);
       }
@@ -134,6 +140,29 @@ export class Source {
     } finally {
       clearInterval(abandonTimer);
     }
+  }
+
+  /** Interrupts each hold once it blocks. Holds that always overlap get that time together. */
+  #startAbandoningHolds(): NodeJS.Timeout {
+    const startTime = performance.now();
+    return setInterval(() => {
+      const time = performance.now() - BLOCKING_AGE_MS;
+      if (!this.#move.signal.aborted)
+        this.state.holds.abandonHolds(time < startTime ? time : Infinity);
+    }, ABANDON_INTERVAL_MS);
+  }
+
+  /**
+   * A client's handler may await a message, so the cut follows it. The handlers of `subscriptions`
+   * may overlap for as long as messages are delivered, so they finish after the cut.
+   */
+  async #waitForClientWork(subscriptions: Subscription[]): Promise<void> {
+    const findWork = () => {
+      const handlerCount = subscriptions.reduce((sum, it) => sum + it.runningHandlerCount, 0);
+      return this.state.holds.count > handlerCount || this.service.isBusy?.(true) || undefined;
+    };
+    await runQueuedCallbacks();
+    await waitForBlockers(findWork, Infinity, this.#move.signal);
   }
 
   async #callWhenIdle(callback: () => unknown): Promise<void> {

@@ -2,6 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 
+import { runInNewScope } from "./async-scope.js";
 import { isPending, waitWithTimeout } from "./awaiting.js";
 import type { InstanceState } from "./state.js";
 
@@ -28,6 +29,15 @@ export interface SubscriptionPart {
   marker: string;
   /** "cut" once the source has stopped at the marker, and "lost" if a forced move has no marker. */
   phase: "copying" | "cut" | "lost";
+  /** The channels that each process adds at its start, and that the service has removed. */
+  removedChannels?: string[];
+  isForced?: boolean;
+  /** Whether a message has arrived during the move. */
+  hasMessages?: boolean;
+}
+
+interface Move extends Pick<SubscriptionPart, "marker" | "phase" | "isForced" | "hasMessages"> {
+  hasReconnected?: boolean;
 }
 
 /** Create it with `Context.createSubscription`. */
@@ -37,7 +47,13 @@ export class Subscription<Message = unknown> {
   #markerChannel = MARKER_CHANNEL_PREFIX + randomUUID();
   #markerSubscription?: PromiseLike<unknown>;
   /** Defined during a move, on both sides. */
-  #move?: Pick<SubscriptionPart, "marker" | "phase"> & { hasReconnected?: boolean };
+  #move?: Move;
+  /** The channels of the start. Defined from the first part or activation on. */
+  #initialChannels?: string[];
+  /** @internal On the target of a forced move, why messages may be missing. */
+  lossCause?: string;
+  /** @internal */
+  runningHandlerCount = 0;
   /** A target discards up to the marker. Both sides buffer after it, as before the activation. */
   #mode: "delivering" | "discarding" | "buffering" = "buffering";
   #buffer: [channel: string, Message][] = [];
@@ -77,7 +93,10 @@ export class Subscription<Message = unknown> {
       if (String(message) !== this.#move?.marker) return;
       this.#mode = "buffering";
       this.#handleMarker?.();
-    } else if (this.#mode === "delivering") this.#deliverMessage(channel, message);
+      return;
+    }
+    if (this.#move) this.#move.hasMessages = true;
+    if (this.#mode === "delivering") this.#deliverMessage(channel, message);
     else if (this.#mode === "buffering") this.#buffer.push([channel, message]);
   }
 
@@ -86,12 +105,16 @@ export class Subscription<Message = unknown> {
     if (this.#move) this.#move.hasReconnected = true;
   }
 
+  /** @internal Drops the messages before the first move or activation, which another holder gets. */
+  discardEarlyMessages(): void {
+    if (this.#initialChannels) return;
+    this.#mode = "discarding";
+    this.#buffer = [];
+  }
+
   /** @internal */
   async prepareSource(isForced: boolean): Promise<void> {
-    const move: Pick<SubscriptionPart, "marker" | "phase"> = {
-      marker: randomUUID(),
-      phase: "copying",
-    };
+    const move: Move = { marker: randomUUID(), phase: "copying", isForced };
     this.#move = move;
     await this.#subscribeAll().catch((error) => {
       if (!isForced) throw error;
@@ -102,7 +125,12 @@ export class Subscription<Message = unknown> {
   /** @internal Handles every message before the marker. */
   async cutSource(isForced: boolean): Promise<void> {
     const move = this.#move;
-    if (!move || move.phase === "lost") return;
+    if (!move) return;
+    if (move.phase !== "lost") await this.#publishMarker(move, isForced);
+    if (this.#move === move) this.#mode = "buffering";
+  }
+
+  async #publishMarker(move: Move, isForced: boolean): Promise<void> {
     try {
       await this.#waitForMarker(this.transport.publish(this.#markerChannel, move.marker));
       move.phase = "cut";
@@ -116,25 +144,32 @@ export class Subscription<Message = unknown> {
   /** @internal */
   snapshotPart(): SubscriptionPart | undefined {
     if (!this.#move) return;
-    const { marker, phase } = this.#move;
+    const { hasReconnected: _, ...move } = this.#move;
     const channels = [...this.#channels.keys()];
-    return { channels, markerChannel: this.#markerChannel, marker, phase };
+    const removedChannels = this.#initialChannels?.filter((it) => !this.#channels.has(it));
+    return { ...move, channels, removedChannels, markerChannel: this.#markerChannel };
   }
 
   /** @internal */
-  async restorePart({ channels, markerChannel, marker, phase }: SubscriptionPart): Promise<void> {
+  async restorePart(part: SubscriptionPart): Promise<void> {
+    const { channels, removedChannels = [], marker, phase, isForced } = part;
+    this.#initialChannels ??= [...this.#channels.keys()];
     if (!this.#move) {
-      this.#markerChannel = markerChannel;
+      this.#markerChannel = part.markerChannel;
       this.#mode = "discarding";
       this.#buffer = [];
     }
     this.#move = { ...this.#move, marker, phase };
+    this.#move.hasMessages ||= part.hasMessages;
     for (const channel of channels.filter((channel) => !this.#channels.has(channel))) {
-      if (phase === "cut") throw this.#createError(`gained the channel ${channel} in the pause`);
+      const error =
+        phase === "cut" && this.#createError(`gained the channel ${channel} in the pause`);
+      if (error && !isForced) throw error;
+      if (error) this.#reportLoss(error);
       this.addChannel(channel).catch(() => this.reportDisconnect());
     }
-    // Channels that the source has dropped since an earlier part.
-    for (const channel of this.#movedChannels) {
+    // Channels that the source has dropped since its start, or since an earlier part.
+    for (const channel of [...removedChannels, ...this.#movedChannels]) {
       if (!channels.includes(channel)) this.removeChannel(channel).catch(() => {});
     }
     this.#movedChannels = channels;
@@ -144,6 +179,7 @@ export class Subscription<Message = unknown> {
   /** @internal Discards every message before the marker. */
   async cutTarget(): Promise<void> {
     if (this.#move?.phase === "cut") return this.#waitForMarker();
+    if (this.#move?.hasMessages) this.#reportLoss(this.#createError("has moved without a marker"));
     // Without a marker, what has arrived so far counts as handled by the source.
     this.#buffer = [];
     this.#mode = "buffering";
@@ -151,9 +187,15 @@ export class Subscription<Message = unknown> {
 
   /** @internal Delivers the buffered messages, after an activation or an aborted move. */
   resumeDelivery(): void {
+    this.#initialChannels ??= [...this.#channels.keys()];
     this.#move = undefined;
     this.#mode = "delivering";
     for (const [channel, message] of this.#buffer.splice(0)) this.#deliverMessage(channel, message);
+  }
+
+  #reportLoss({ message }: Error): void {
+    if (!this.lossCause) console.warn(`a forced move may lose messages: ${message}`);
+    this.lossCause ??= message;
   }
 
   async #subscribeAll(): Promise<void> {
@@ -185,12 +227,18 @@ export class Subscription<Message = unknown> {
     const description = `a handler of the subscription ${this.name}`;
     const logError = (error: unknown) => console.error(`${description} failed:`, error);
     try {
-      const result = this.state.callExternalHandler(() =>
-        this.transport.handleMessage(channel, message),
+      const result = runInNewScope(() =>
+        this.state.callExternalHandler(() => this.transport.handleMessage(channel, message)),
       );
       if (!isPending(result)) return;
       const { release } = this.state.holds.acquireHold(description);
-      Promise.resolve(result).catch(logError).finally(release);
+      this.runningHandlerCount++;
+      Promise.resolve(result)
+        .catch(logError)
+        .finally(() => {
+          this.runningHandlerCount--;
+          release();
+        });
     } catch (error) {
       logError(error);
     }

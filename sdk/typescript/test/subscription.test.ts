@@ -1,11 +1,13 @@
 // The cut of an ordered subscription, on a broker in this process.
 
 import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { Event } from "../src/frames.js";
+import { createRedisSubscription } from "../src/redis.js";
 import type { Subscription } from "../src/subscription.js";
-import { Instance } from "../src/testing/instance.js";
+import { encodeJson, Instance } from "../src/testing/instance.js";
 
 class Broker {
   /** What the holders have handled, in order. */
@@ -13,6 +15,8 @@ class Broker {
   readonly subscriptions: Subscription<string>[] = [];
   #channels = new Map<Subscription<string>, Set<string>>();
   #nextNumber = 0;
+  losesMarkers = false;
+  handleMessage = (message: string): unknown => this.handled.push(message);
 
   get published(): string[] {
     return Array.from({ length: this.#nextNumber }, (_, index) => `${index}`);
@@ -30,10 +34,10 @@ class Broker {
         unsubscribe: async (channel) => channels.delete(channel),
         publish: async (channel, text) => {
           this.publishNumber();
-          this.#publish(channel, text);
+          if (!this.losesMarkers) this.#publish(channel, text);
           this.publishNumber();
         },
-        handleMessage: (_, message) => this.handled.push(message),
+        handleMessage: (_, message) => this.handleMessage(message),
       });
       this.#channels.set(subscription, channels);
       this.subscriptions.push(subscription);
@@ -50,10 +54,15 @@ class Broker {
 }
 
 /** Moves from `source` with a message between all steps. `disturb` runs just before the pause. */
-async function moveService(broker: Broker, source: Instance, disturb = (): unknown => 0) {
+async function moveService(
+  broker: Broker,
+  source: Instance,
+  disturb = (): unknown => 0,
+  isForced = false,
+) {
   const target = await broker.createInstance();
   broker.publishNumber();
-  const parts = await source.copyParts();
+  const parts = await source.copyParts(Event.Prepare, Number(isForced));
   const sendParts = async () => {
     for (const [key, part] of parts) await target.sendEvent(Event.Part, key, part);
     broker.publishNumber();
@@ -89,6 +98,65 @@ test("each message is handled once, also of a channel that only the source has a
   await moveService(broker, second);
   broker.publishNumber("room");
   assert.deepEqual(broker.handled, broker.published);
+});
+
+test("a standby that takes over handles no message of the earlier holder", async () => {
+  const [broker] = await startService();
+  const standby = await broker.createInstance();
+  broker.publishNumber();
+  await standby.sendEvent(Event.Activate, 0, encodeJson({ generation: 2, activation: "fresh" }));
+  assert.deepEqual(broker.handled, broker.published);
+});
+
+test("a channel of the start that the service has removed stays removed", async () => {
+  const [broker, first] = await startService();
+  await broker.subscriptions[0].removeChannel("news");
+  await moveService(broker, await moveService(broker, first));
+  broker.publishNumber();
+  assert.deepEqual(broker.handled, []);
+});
+
+test("handlers that always overlap do not block a move", async () => {
+  const [broker, source] = await startService();
+  let isPublishing = true;
+  broker.handleMessage = async (message) => {
+    broker.handled.push(await setTimeout(5, message));
+    if (isPublishing) broker.publishNumber();
+  };
+  const target = await moveService(broker, source).finally(() => {
+    isPublishing = false;
+  });
+  await target.waitUntilIdle();
+  assert.deepEqual(broker.handled, broker.published);
+});
+
+test("a forced move completes without a marker or with a late channel, and reports the gap", async () => {
+  const [broker, first] = await startService();
+  const second = await moveService(
+    broker,
+    first,
+    () => broker.subscriptions[0].addChannel("late"),
+    true,
+  );
+  assert.match(`${broker.subscriptions[1].lossCause}`, /gained the channel late/);
+  broker.losesMarkers = true;
+  await moveService(broker, second, undefined, true);
+  assert.match(`${broker.subscriptions[2].lossCause}`, /without a marker/);
+});
+
+test("a marker does not wait behind a slow command of the Redis publisher", async () => {
+  const subscriber = Object.assign(new EventEmitter(), { subscribe() {}, async publish() {} });
+  const publish = async (...values: string[]) => subscriber.emit("messageBuffer", ...values);
+  const publisher = Object.assign(new EventEmitter(), {
+    publish: () => new Promise(() => {}),
+    duplicate: () => Object.assign(new EventEmitter(), { connect() {}, disconnect() {}, publish }),
+  });
+  const source = await Instance.create((context) => {
+    createRedisSubscription(context, "relay", { publisher, subscriber, handleMessage() {} });
+    return { snapshot: () => "", restore() {} };
+  });
+  await source.activateService(1);
+  await assert.doesNotReject(source.requestAnswer(Event.Freeze, await source.copyParts()));
 });
 
 const disturbances: [string, (subscriptions: Subscription<string>[]) => unknown, RegExp][] = [

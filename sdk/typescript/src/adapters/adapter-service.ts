@@ -15,20 +15,19 @@ import type {
   Service,
   ServiceSettings,
 } from "../service.js";
+import { assignContents, copyContainer, listContainers } from "./containers.js";
 import type { HttpConnection } from "./http-connection.js";
 import { emitRequest, HttpRequests, type RequestEvent } from "./http-requests.js";
 import { Timers, type TimersRecord } from "./movable-timers.js";
 import { Output } from "./output.js";
+import type { Alias } from "./part-aliases.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
-import {
-  checkValue,
-  deserializeValue,
-  findProblem,
-  serializeValue,
-  warmUpSerialization,
-} from "./serialization.js";
+import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
+import { checkValue, findProblem } from "./value-graph.js";
+import { describeLoop } from "./variables/loop-variables.js";
+import { runInSlices } from "./variables/steps.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
 import { MoveGate } from "./work/move-gate.js";
@@ -36,7 +35,13 @@ import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
-import { getLoopTime, snapshotTimers } from "./work/timers.js";
+import {
+  getLoopTime,
+  resumeTimers,
+  scanSubjects,
+  snapshotTimers,
+  type TrackedTimer,
+} from "./work/timers.js";
 import { promoteYoungObjects } from "./young-generation.js";
 
 /** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
@@ -45,6 +50,7 @@ const DEFAULT_CALLBACK_TIMEOUT_MS = 500;
 /** The objects of fewer parts take a collection less than a millisecond. */
 const MIN_PROMOTED_PART_COUNT = 200;
 const FINISH_TIMEOUT_MS = 5000;
+const TIMER_SCAN_TIMEOUT_MS = 2000;
 /** The frameworks have no limit. This one keeps a client from taking the whole memory budget. */
 export const BACKLOG_LIMIT_BYTES = 64 << 20;
 /** A message must fit in one frame of the sidecar protocol. */
@@ -84,6 +90,7 @@ interface Snapshot<Connections> extends RecoveryRecord {
   hookValue?: [unknown];
   movableTimers?: TimersRecord;
   windows?: WindowRecord[];
+  aliases?: Alias[];
 }
 
 /** Each connection is a part. `Connections` holds what can change without the adapter's notice. */
@@ -100,6 +107,7 @@ export abstract class AdapterService<Connections> implements Service {
   #timers: Timers<Record<string, never>>;
   #callbackTimeoutMs: number;
   #initialKeys: string[];
+  #moduleTimers: [TrackedTimer, durationMs: number][];
   #isForced = false;
   /** On a target, the parts since the last `promoteYoungObjects`. */
   #youngPartCount = 0;
@@ -146,6 +154,7 @@ export abstract class AdapterService<Connections> implements Service {
     // A module's timer must not run on the target's initial state.
     const now = getLoopTime();
     for (const timer of this.work.listTimers()) timer.suspendTimer(timer.getRemainingMs(now));
+    this.#moduleTimers = this.work.listTimers().map((it) => [it, it.timer._idleTimeout]);
     context.state.callExternalHandler = (handler) => {
       ignoreCurrentInput();
       return this.work.serviceOwner.callFunction(handler);
@@ -202,7 +211,7 @@ export abstract class AdapterService<Connections> implements Service {
       if (!(error instanceof MoveRefusedError)) throw error;
       // The drain refuses the move for this part, or a forced pause does without it.
       if (this.context.isActive) this.#uncopiedKeys.add(key);
-      else if (this.#isForced && isApplicationPart) this.#omissions.push(error.message);
+      else if (this.#isForced && isApplicationPart) return this.#salvagePart(key, error.message);
       else throw error;
     }
   }
@@ -231,6 +240,7 @@ export abstract class AdapterService<Connections> implements Service {
       // It throws if the part still cannot move.
       if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
     }
+    await runInSlices(scanSubjects(this.work.listTimers()), TIMER_SCAN_TIMEOUT_MS, move.signal);
     this.#checkSubscribers();
     this.work.classifyPackageTimers();
     this.#requests.suspendRequests();
@@ -248,7 +258,12 @@ export abstract class AdapterService<Connections> implements Service {
     this.#gate.startPause(move);
   }
 
-  isBusy(): boolean {
+  hasRunningWork(): boolean {
+    return this.#gate.hasRunningWork();
+  }
+
+  isBusy(isBeforeCut = false): boolean {
+    if (isBeforeCut) return this.#gate.isBusyBeforeCut();
     return this.#gate.isBusy(this.#requests.hasRecentRequest(this.#callbackTimeoutMs));
   }
 
@@ -257,7 +272,7 @@ export abstract class AdapterService<Connections> implements Service {
     const timers = snapshotTimers(this.work.listTimers());
     const { state = {}, snapshot } = this.options;
     const hookValue: [unknown] | undefined = snapshot && [await snapshot.call(this.options)];
-    return serializeValue({
+    const record: Snapshot<Connections> = {
       version: SNAPSHOT_VERSION,
       ...this.#omitUnmovableValues({ hookValue }),
       state: this.#omitUnmovableValues(state),
@@ -269,21 +284,43 @@ export abstract class AdapterService<Connections> implements Service {
       programKey: PROGRAM_KEY,
       isForced: this.#isForced,
       timers,
+      timerHistory: {
+        setupIds: this.work.setupTimerIds,
+        endedModuleTimers: this.#moduleTimers
+          .filter(
+            ([it]) => it.timer._destroyed && !it.isRepeating && !it.lineage?.hasOpenedResource,
+          )
+          .map(([{ key }, durationMs]) => [key, durationMs]),
+      },
+      loops: new Map(
+        this.listOwners().flatMap((owner) => {
+          const loop = describeLoop(owner);
+          return loop ? [[owner.connection.key, loop]] : [];
+        }),
+      ),
       movableTimers: this.#timers.snapshotTimers(),
       windows: Array.from(this.output.waitingWindows.values(), (it) => it.snapshotWindow()),
-    } satisfies Snapshot<Connections>);
+    };
+    record.aliases = this.#parts?.aliases.listAliases(record);
+    return serializeValue(record, { allowsGetters: (it) => it === state || this.#isForced });
   }
 
   /** Runs the connection listeners too, because only until it returns can the target refuse. */
   async restore(bytes: Buffer): Promise<void> {
-    const snapshot = deserializeValue<Snapshot<Connections>>(bytes);
+    const { state = {}, restore } = this.options;
+    let movedState = {};
+    const snapshot = deserializeValue<Snapshot<Connections>>(bytes, (copy, replacements) => {
+      movedState = copy.state;
+      this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
+    });
     const { version, hookValue, movableTimers, isForced = false } = snapshot;
     if (version !== 1 && version !== SNAPSHOT_VERSION) {
       throw new Error(`unknown snapshot version ${version}`);
     }
-    const { state = {}, restore } = this.options;
     if (hookValue && !restore) throw new MoveRefusedError("the target lacks the option restore");
-    Object.assign(state, snapshot.state);
+    for (const [key, { get, set }] of Object.entries(Object.getOwnPropertyDescriptors(state)))
+      if (get && !set) Reflect.deleteProperty(movedState, key);
+    Object.assign(state, movedState);
     for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
@@ -298,11 +335,12 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   async handleActivate(instance: InstanceInfo): Promise<void> {
-    await this.#recovery?.finishRecovery();
+    const subscriptions = [...this.context.state.subscriptions.values()];
+    await this.#recovery?.finishRecovery(subscriptions.flatMap((it) => it.lossCause ?? []));
     this.#recovery = undefined;
     this.#parts?.forgetKeys();
     this.#timers.startInitialTimers();
-    for (const timer of this.work.listTimers()) timer.resumeTimer();
+    resumeTimers(this.work.listTimers());
     const { handleActivate } = this.options;
     if (handleActivate) {
       const activate = () =>
@@ -324,7 +362,7 @@ export abstract class AdapterService<Connections> implements Service {
     this.#uncopiedKeys.clear();
     this.#omissions = [];
     for (const endOperation of this.#unmovableValues.splice(0)) endOperation();
-    for (const timer of this.work.listTimers()) timer.resumeTimer();
+    resumeTimers(this.work.listTimers());
     this.#requests.resumeRequests();
   }
 
@@ -364,6 +402,15 @@ export abstract class AdapterService<Connections> implements Service {
     return false;
   }
 
+  /** Returns the function that undoes all changes of `state` from now on. */
+  protected saveState(): () => void {
+    const containers = listContainers(this.options.state ?? {});
+    const copies = containers.map(copyContainer);
+    return () => {
+      for (const [index, copy] of copies.entries()) assignContents(containers[index], copy);
+    };
+  }
+
   /** Makes `finishService` follow the output that the adapter still holds. */
   #delayFinish(): void {
     const finishService = this.context.finishService.bind(this.context);
@@ -374,7 +421,9 @@ export abstract class AdapterService<Connections> implements Service {
     this.context.finishService = () => {
       if (!this.hasUnsentOutput()) return finishAfterOutput();
       const endOperation = this.work.startOperation(this.work.serviceOwner, "finishService");
+      process.prependListener("exit", finishAfterOutput);
       waitForBlockers(() => this.hasUnsentOutput() || undefined, FINISH_TIMEOUT_MS)
+        .then(() => process.off("exit", finishAfterOutput))
         .then(finishAfterOutput)
         .catch((error) => console.error("finishService failed:", error))
         .finally(endOperation);
@@ -394,12 +443,24 @@ export abstract class AdapterService<Connections> implements Service {
   /** Returns `values`, in a forced move without the properties that cannot move. */
   #omitUnmovableValues<Values extends object>(values: Values): Partial<Values> {
     if (!this.#isForced) return values;
-    const movableEntries = Object.entries(values).filter(([name, value]) => {
-      const problem = findProblem({ [name]: value });
+    const entries = Object.entries(values);
+    const movableEntries = entries.filter(([name, value]) => {
+      const problem = findProblem(value, { name, allowsGetters: (it) => it === values });
       if (problem) this.#omissions.push(problem);
-      return !problem;
+      return !problem || !findProblem(value, { allowsGetters: () => true });
     });
+    if (movableEntries.length === entries.length) return values;
     return Object.fromEntries(movableEntries) as Partial<Values>;
+  }
+
+  /** Returns the part `key` with the current values of its getters, if it has no other `problem`. */
+  #salvagePart(key: number, problem: string): Buffer | undefined {
+    this.#omissions.push(problem);
+    try {
+      return this.#parts?.snapshotPart(key, true);
+    } catch (error) {
+      if (!(error instanceof MoveRefusedError)) throw error;
+    }
   }
 
   #findUnmovableValues(keys: Iterable<number>): void {

@@ -2,6 +2,7 @@
 
 import type { Server } from "node:http";
 
+import { runInNewScope } from "../async-scope.js";
 import type { HttpRequest } from "../service.js";
 import { HttpConnection } from "./http-connection.js";
 import type { Output } from "./output.js";
@@ -37,6 +38,8 @@ export class HttpRequests {
 
   handleRequest(event: RequestEvent, canWait: boolean): void {
     const [type, stream, request, body] = event;
+    // Node's parser rejects such a target, so a server may copy any other into a header.
+    if (/[^!-~]/.test(request.path)) return void this.output.flushText().respond(stream, 400);
     if (this.#queuedEvents && canWait) return void this.#queuedEvents.set(stream, event);
     const connection = new HttpConnection(this.output, this.work, stream, request, body);
     const { owner } = connection;
@@ -72,7 +75,7 @@ export class HttpRequests {
   resumeRequests(): void {
     const events = this.#queuedEvents?.values() ?? [];
     this.#queuedEvents = undefined;
-    for (const event of events) this.handleRequest(event, false);
+    for (const event of events) runInNewScope(() => this.handleRequest(event, false));
   }
 
   /** Returns the requests for the target to handle. If the move is aborted, they go on here. */
@@ -85,13 +88,23 @@ export class HttpRequests {
 /** Passes a request to the listeners of `server`. */
 export function emitRequest(server: Server, type: RequestEvent[0], connection: HttpConnection) {
   const { message, owner } = connection;
-  const values = type === "upgrade" ? [connection, Buffer.alloc(0)] : [connection.createResponse()];
-  if (server.listenerCount(type) === 0) connection.refuseRequest(404);
-  owner.work.emitEvent(
-    server,
-    type,
-    [message, ...values],
-    owner,
-    type === "upgrade" ? "setup" : "task",
-  );
+  const expectsContinue = /\b100-continue\b/i.test(message.headers.expect ?? "");
+  const isChecked = expectsContinue && server.listenerCount("checkContinue") > 0;
+  const name = type === "request" && isChecked ? "checkContinue" : type;
+  if (server.listenerCount(name) === 0) return connection.refuseRequest(404);
+  if (type === "upgrade")
+    return owner.work.emitEvent(
+      server,
+      name,
+      [message, connection, Buffer.alloc(0)],
+      owner,
+      "setup",
+    );
+  const response = connection.createResponse();
+  connection.setTimeout(server.timeout).on("timeout", () => {
+    const listeningEmitters = [response, server].filter((it) => it.listenerCount("timeout") > 0);
+    for (const it of listeningEmitters) owner.work.emitEvent(it, "timeout", [connection], owner);
+    if (listeningEmitters.length === 0) connection.destroy();
+  });
+  owner.work.emitEvent(server, name, [message, response], owner);
 }

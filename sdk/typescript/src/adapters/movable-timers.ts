@@ -4,7 +4,7 @@ import type { Context } from "../context.js";
 import { MoveRefusedError } from "../holds.js";
 import { checkType } from "../values.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
-import { checkValue } from "./serialization.js";
+import { checkValue } from "./value-graph.js";
 import type { PendingWork } from "./work/pending-work.js";
 
 type Entry = [name: string, values: unknown[]];
@@ -31,7 +31,7 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
   ): number {
     checkType(this.handlers[name], "function", `the timer handler ${name}`);
     checkType(delayMs, "number", "delayMs");
-    checkValue(values, `the values of timer ${name}`);
+    checkValue(values, { name: `the values of timer ${name}`, allowsGetters: () => true });
     const id = this.#record.nextId++;
     if (this.#context) this.#context.setTimer(FIRST_APPLICATION_KEY + id, delayMs);
     else {

@@ -1,6 +1,7 @@
 /** An application's large state, which is copied ahead of a move's pause. */
 
 import type { Context } from "../context.js";
+import { PartAliases } from "./part-aliases.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import { deserializeValue, serializeValue } from "./serialization.js";
 
@@ -16,6 +17,8 @@ export interface PartHooks<Value> {
 export class Parts<Value = unknown> {
   /** @internal */
   context?: Context;
+  /** @internal */
+  aliases = new PartAliases();
   /** The index of a name is its key in the current move. */
   #names: string[] = [];
   #indexes = new Map<string, number>();
@@ -41,22 +44,33 @@ export class Parts<Value = unknown> {
 
   /** @internal */
   forgetKeys(): void {
+    this.aliases = new PartAliases();
     this.#names = [];
     this.#indexes.clear();
     this.#restoredNames.clear();
   }
 
   /** @internal */
-  snapshotPart(key: number): Buffer | undefined {
+  snapshotPart(key: number, allowsGetters = false): Buffer | undefined {
     const name = this.#names[key - FIRST_APPLICATION_KEY];
     const value = this.hooks.snapshot(name);
-    return value === undefined ? undefined : serializeValue([name, value], `part ${name}`);
+    this.aliases.recordSourcePart(key);
+    if (value === undefined) return;
+    const part = [name, value];
+    const bytes = serializeValue(part, {
+      name: `part ${name}`,
+      allowsGetters: () => allowsGetters,
+    });
+    this.aliases.recordSourcePart(key, part);
+    return bytes;
   }
 
   /** @internal */
   restorePart(key: number, part: Buffer | undefined): unknown {
     const [name, value] = part
-      ? deserializeValue<[string, Value]>(part)
+      ? deserializeValue<[string, Value]>(part, (copy, replacements) =>
+          this.aliases.recordTargetPart(key, copy, replacements),
+        )
       : [this.#restoredNames.get(key)];
     if (name === undefined) return;
     this.#restoredNames.set(key, name);

@@ -5,7 +5,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-import { collectProperties, isMovable } from "./serialization.js";
+import { collectProperties, isMovable } from "./value-graph.js";
 import { isInitialObject } from "./variables/initial-objects.js";
 import { isApplicationData, isObject } from "./variables/value-kinds.js";
 
@@ -54,7 +54,8 @@ export function splitProperties(
 
 /** Gives `target` the source's properties. Returns the instances that it does not have yet. */
 export function applyProperties(target: object, [values, instances]: RequestProperties) {
-  for (const [name, value] of Object.entries(values)) {
+  for (const name of Reflect.ownKeys(values)) {
+    const value = Reflect.get(values, name);
     // An equal value stays, because it may be an alias of restored state.
     if (!(name in target) || !isDeepStrictEqual(Reflect.get(target, name), value))
       Reflect.set(target, name, value);

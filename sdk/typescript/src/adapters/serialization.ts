@@ -1,209 +1,172 @@
-/** Serializes an application's values by the structured clone algorithm. */
+/**
+ * Serializes an application's values by the structured clone algorithm. A second value follows with
+ * what that algorithm omits. Release 0.3.0 neither writes nor reads it.
+ */
 
-import { deserialize, serialize } from "node:v8";
+import { types } from "node:util";
+import { DefaultDeserializer, DefaultSerializer } from "node:v8";
 
-import { MoveRefusedError } from "../holds.js";
+import {
+  copyContainer,
+  defineField,
+  isContainer,
+  listContainers,
+  replaceChildren,
+  replaceReferences,
+} from "./containers.js";
+import { checkValue, type GraphOptions, type ValueGraph } from "./value-graph.js";
+import { findConstant, findSymbol, getConstantId } from "./variables/initial-objects.js";
 
-const CONTAINER_CLASSES = [Object, Array, Map, Set];
-const CONTAINER_PROTOTYPES = new Set<unknown>(CONTAINER_CLASSES.map((it) => it.prototype));
-const LEAF_CLASSES = [Date, RegExp, ArrayBuffer];
 /** V8's serializer is recursive, and a client can send a value that overflows its stack. */
 const MAX_DIRECT_DEPTH = 256;
-const MAX_SHALLOW_DEPTH = 16;
-/** A smaller container is cheaper to check again than to remember. */
-const MIN_REMEMBERED_COUNT = 32;
 /** Precedes a flattened value. V8's own output starts with 0xff. */
 const FLAT_TAG = 0;
 const WARM_UP_ROUND_COUNT = 20;
+/** In the order of their tags in the output of `v8.serialize`. */
+const VIEW_TYPES = `Int8Array Uint8Array Uint8ClampedArray Int16Array Uint16Array Int32Array
+  Uint32Array Float32Array Float64Array DataView Buffer BigInt64Array BigUint64Array
+  Float16Array`.split(/\s+/);
+/** Added to the tag of a view that moves with its whole `ArrayBuffer`. */
+const SHARED_VIEW_FLAG = 64;
+
+interface Details extends Partial<Pick<ValueGraph, "prototypes" | "hiddenFields">> {
+  /** The objects that a module has created at its start. */
+  constants?: [object, id: number][];
+}
 
 /** A container whose child containers are replaced by `[index]`, an index among the nodes. */
 type FlatNode = object;
 
 /** Shows V8 each kind of value, or the first snapshot would deoptimize the check of values. */
 export function warmUpSerialization(): void {
-  const numbers = Array.from({ length: MIN_REMEMBERED_COUNT }, (_, index) => index);
   const leaves = [0.5, "", undefined, null, true, new Date(), Buffer.alloc(0)];
   const containers = [new Map([[1, 1]]), new Set([1]), [], [0.5], Array(1), Object.create(null)];
-  const value = { numbers, leaves, containers, alias: numbers };
+  const value = { leaves, containers, alias: leaves };
   for (let round = 0; round < WARM_UP_ROUND_COUNT; round++) deserializeValue(serializeValue(value));
 }
 
-/** Throws for a function or a class instance, whose methods the target would lack. */
-export function serializeValue(value: unknown, name?: string): Buffer {
-  if (checkValue(value, name) <= MAX_DIRECT_DEPTH) return serialize(value);
-  return Buffer.concat([Buffer.of(FLAT_TAG), serialize(flattenValue(value as object))]);
+/** Throws as `checkValue` does. */
+export function serializeValue(value: unknown, options?: GraphOptions): Buffer {
+  const { objects, depth, buffers, prototypes, hiddenFields } = checkValue(value, options);
+  const constants: Details["constants"] = [];
+  for (const object of objects) {
+    const id = getConstantId(object);
+    if (id !== undefined) constants.push([object, id]);
+  }
+  const details: Details = { prototypes, hiddenFields, constants };
+  const serializer = new ViewSerializer(listSharedBuffers(buffers));
+  const isFlat = depth > MAX_DIRECT_DEPTH;
+  if (isFlat) serializer.writeRawBytes(Buffer.of(FLAT_TAG));
+  serializer.writeHeader();
+  serializer.writeValue(isFlat ? flattenValues([value as object, details]) : value);
+  serializer.writeValue(isFlat || details);
+  return serializer.releaseBuffer();
 }
 
-export function deserializeValue<T>(bytes: Buffer): T {
-  if (bytes[0] !== FLAT_TAG) return deserialize(bytes);
-  const nodes: FlatNode[] = deserialize(bytes.subarray(1));
+/** `addReplacements` may name objects of this process that take the place of copies in the value. */
+export function deserializeValue<T>(
+  bytes: Buffer,
+  addReplacements?: (value: T, replacements: Map<unknown, object>) => void,
+): T {
+  const [value, { prototypes = [], hiddenFields = [], constants = [] }] = readValues<T>(bytes);
+  for (const [object, prototype] of prototypes) Object.setPrototypeOf(object, prototype);
+  const replacements = new Map<unknown, object>();
+  for (const [copy, id] of constants) {
+    const constant = findConstant(id, copy);
+    if (constant) replacements.set(copy, constant);
+  }
+  addReplacements?.(value, replacements);
+  if (replacements.size > 0) replaceReferences(listContainers([value, hiddenFields]), replacements);
+  for (const [object, name, child, isEnumerable] of hiddenFields) {
+    // A new revision may have dropped the symbol.
+    const key = typeof name === "string" ? name : findSymbol(name[0]);
+    if (key !== undefined) defineField(object, key, child, isEnumerable);
+  }
+  return value;
+}
+
+function readValues<T>(bytes: Buffer): [T, Details] {
+  const isFlat = bytes[0] === FLAT_TAG;
+  const deserializer = new ViewDeserializer(isFlat ? bytes.subarray(1) : bytes);
+  deserializer.readHeader();
+  const value = deserializer.readValue();
+  const details = deserializer.readOptionalValue();
+  if (!isFlat) return [value, details ?? {}];
+  const nodes: FlatNode[] = value;
   for (const node of nodes) {
     replaceChildren(node, (child) => (Array.isArray(child) ? nodes[child[0]] : child));
   }
-  return nodes[0] as T;
+  return [nodes[0] as T, details ? nodes[1] : {}];
 }
 
-/**
- * Returns the properties that the application has set on `socket`, or undefined if there are none.
- * Functions and timers are omitted, because the connection listener sets them again.
- */
-export function collectProperties(
-  socket: object,
-  frameworkKeys: ReadonlySet<string>,
-  /** How many of its first keys are known as the framework's. */
-  skippedCount = 0,
-): Record<string, unknown> | undefined {
-  let properties: Record<string, unknown> | undefined;
-  const keys = Object.keys(socket);
-  for (let index = skippedCount; index < keys.length; index++) {
-    const key = keys[index];
-    if (frameworkKeys.has(key)) continue;
-    const value = Reflect.get(socket, key);
-    if (typeof value === "function" || typeof value?.hasRef === "function") continue;
-    properties ??= {};
-    properties[key] = value;
+class ViewSerializer extends DefaultSerializer {
+  constructor(private readonly sharedBuffers: Set<ArrayBufferLike>) {
+    super();
   }
-  return properties;
-}
 
-/** Faster than `findProblem` for a class instance, because it creates no error. */
-export function isMovable(value: unknown): boolean {
-  if (typeof value === "object" && value !== null && !isContainer(value)) return isLeaf(value);
-  return !findProblem(value);
-}
-
-/** Returns why `value` cannot move. */
-export function findProblem(value: unknown): string | undefined {
-  try {
-    checkValue(value);
-  } catch (error) {
-    return (error as Error).message;
+  _writeHostObject(view: NodeJS.TypedArray): void {
+    const tag = VIEW_TYPES.indexOf(Buffer.isBuffer(view) ? "Buffer" : view[Symbol.toStringTag]);
+    const isShared = this.sharedBuffers.has(view.buffer);
+    this.writeUint32(isShared ? tag | SHARED_VIEW_FLAG : tag);
+    this.writeUint32(view.byteLength);
+    if (isShared) this.writeValue([view.buffer, view.byteOffset]);
+    else this.writeRawBytes(view);
   }
 }
 
-/** Throws if `value` cannot move. Returns a bound on the depth that a serializer reaches. */
-export function checkValue(value: unknown, rootName = "state"): number {
-  if (countShallowValues(value, MAX_SHALLOW_DEPTH, new Set()) > 0) return MAX_SHALLOW_DEPTH;
-  const visited = new Set<object>();
-  const stack: Iterator<unknown>[] = [[value].values()];
-  /** The keys of each level of `stack` that is a plain object, and how many of them were visited. */
-  const levels: ({ keys: string[]; count: number } | undefined)[] = [undefined];
-  const refuseValue = (problem: string) => {
-    const level = levels.filter((it) => it !== undefined).at(-1);
-    return new MoveRefusedError(
-      `cannot move "${level?.keys[level.count - 1] ?? rootName}": ${problem}`,
-    );
-  };
-  let maxDepth = 0;
-  while (stack.length > 0) {
-    const { done, value: item } = stack[stack.length - 1].next();
-    if (done) {
-      stack.pop();
-      levels.pop();
-      continue;
+/** Node's own returns views of its input, whose `buffer` has the values of all clients. */
+class ViewDeserializer extends DefaultDeserializer {
+  readOptionalValue(): Details | undefined {
+    try {
+      return this.readValue();
+    } catch {
+      // A deserializer has no other way to report the end of its input.
+      return undefined;
     }
-    const level = levels[levels.length - 1];
-    if (level) level.count++;
-    if (typeof item !== "object") {
-      if (typeof item === "function" || typeof item === "symbol") {
-        throw refuseValue(`it is a ${typeof item}`);
-      }
-      continue;
-    }
-    if (item === null || visited.has(item)) continue;
-    visited.add(item);
-    const itemClass = getClass(item);
-    if (itemClass === Object) {
-      stack.push(Object.values(item).values());
-      levels.push({ keys: Object.keys(item), count: 0 });
-    } else if (isContainer(item)) {
-      stack.push((item as Iterable<unknown>)[Symbol.iterator]());
-      levels.push(undefined);
-    } else if (!isLeaf(item)) {
-      throw refuseValue(`it has an instance of ${(item as object).constructor?.name}`);
-    }
-    if (stack.length > maxDepth) maxDepth = stack.length;
   }
-  return maxDepth;
+
+  _readHostObject(): ArrayBufferView {
+    const tag = this.readUint32();
+    const byteLength = this.readUint32();
+    const [buffer, byteOffset]: [ArrayBuffer, number] =
+      tag & SHARED_VIEW_FLAG
+        ? this.readValue()
+        : [new Uint8Array(this.readRawBytes(byteLength)).buffer, 0];
+    const type = VIEW_TYPES[tag & ~SHARED_VIEW_FLAG];
+    if (type === "Buffer") return Buffer.from(buffer, byteOffset, byteLength);
+    const View = Reflect.get(globalThis, type);
+    return new View(buffer, byteOffset, byteLength / (View.BYTES_PER_ELEMENT ?? 1));
+  }
 }
 
-/** The fast path, for the pause. Returns 0 if `value` is deep or cyclic, or may not move. */
-function countShallowValues(value: unknown, maxDepth: number, checked: Set<object>): number {
-  if (typeof value !== "object")
-    return typeof value === "function" || typeof value === "symbol" ? 0 : 1;
-  if (value === null || (checked.size > 0 && checked.has(value))) return 1;
-  if (maxDepth === 0) return 0;
-  // Comparing prototypes reads no property, so V8 does not deoptimize this for a new kind of value.
-  const prototype = Object.getPrototypeOf(value);
-  let totalCount = 1;
-  if (prototype === Object.prototype || prototype === null) {
-    for (const key in value) {
-      const child = (value as Record<string, unknown>)[key];
-      const count = countShallowValues(child, maxDepth - 1, checked);
-      if (count === 0) return 0;
-      totalCount += count;
-    }
-  } else if (CONTAINER_PROTOTYPES.has(prototype)) {
-    const children =
-      prototype === Array.prototype ? (value as unknown[]) : Array.from(value as Iterable<unknown>);
-    for (let index = 0; index < children.length; index++) {
-      const count = countShallowValues(children[index], maxDepth - 1, checked);
-      if (count === 0) return 0;
-      totalCount += count;
-    }
-  } else if (prototype !== Date.prototype && !ArrayBuffer.isView(value)) return 0;
-  if (totalCount >= MIN_REMEMBERED_COUNT) checked.add(value);
-  return totalCount;
+/** Returns the memory that must move whole. A `Buffer` is often a slice of an unrelated pool. */
+function listSharedBuffers(values: ValueGraph["buffers"]): Set<ArrayBufferLike> {
+  const sharedBuffers = new Set<ArrayBufferLike>(values.filter(types.isArrayBuffer));
+  const endOffsets = new Map<ArrayBufferLike, number>();
+  const views = values.filter((it) => ArrayBuffer.isView(it));
+  for (const view of views.sort((left, right) => left.byteOffset - right.byteOffset)) {
+    const { buffer, byteOffset, byteLength } = view;
+    const isPartial = byteLength < buffer.byteLength && !Buffer.isBuffer(view);
+    const overlaps = byteOffset < (endOffsets.get(buffer) ?? 0);
+    if ((isPartial || overlaps) && types.isArrayBuffer(buffer)) sharedBuffers.add(buffer);
+    endOffsets.set(buffer, byteOffset + byteLength);
+  }
+  return sharedBuffers;
 }
 
-function getClass(value: object): unknown {
-  const prototype = Object.getPrototypeOf(value);
-  if (prototype === Object.prototype || prototype === null) return Object;
-  return prototype.constructor === Object ? undefined : prototype.constructor;
-}
-
-function isLeaf(value: object): boolean {
-  return ArrayBuffer.isView(value) || LEAF_CLASSES.includes(getClass(value) as never);
-}
-
-function isContainer(value: unknown): boolean {
-  return (
-    typeof value === "object" &&
-    value !== null &&
-    CONTAINER_CLASSES.includes(getClass(value) as never)
-  );
-}
-
-function flattenValue(root: object): FlatNode[] {
-  const indexes = new Map([[root, 0]]);
+/** The first nodes are those of `roots`. */
+function flattenValues(roots: object[]): FlatNode[] {
+  const indexes = new Map(roots.map((root, index) => [root, index]));
   const nodes: FlatNode[] = [];
   for (const container of indexes.keys()) {
     const node = copyContainer(container);
     nodes.push(node);
     replaceChildren(node, (child) => {
       if (!isContainer(child)) return child;
-      const index = indexes.get(child as object) ?? indexes.size;
-      indexes.set(child as object, index);
+      const index = indexes.get(child) ?? indexes.size;
+      indexes.set(child, index);
       return [index];
     });
   }
   return nodes;
-}
-
-function copyContainer(container: object): object {
-  if (container instanceof Map) return new Map(container);
-  if (container instanceof Set) return new Set(container);
-  return Array.isArray(container) ? Object.assign(container.slice(), container) : { ...container };
-}
-
-function replaceChildren(node: FlatNode, replace: (child: unknown) => unknown): void {
-  if (node instanceof Map) {
-    const entries = [...node];
-    node.clear();
-    for (const [key, child] of entries) node.set(replace(key), replace(child));
-  } else if (node instanceof Set) {
-    const children = [...node];
-    node.clear();
-    for (const child of children) node.add(replace(child));
-  } else for (const [key, child] of Object.entries(node)) Reflect.set(node, key, replace(child));
 }

@@ -58,7 +58,7 @@ export class ServiceTester {
    * `start`, but an adapter then checks variables and feeds as it does in a cluster.
    */
   static startProgram(command: string[], options: TesterOptions = {}) {
-    return ServiceTester.#startMover(command, { comparesOutput: false, ...options });
+    return ServiceTester.#startMover(command, options);
   }
 
   static async #startMover(definition: ServiceDefinition, options: TesterOptions) {

@@ -5,7 +5,13 @@ import { setImmediate } from "node:timers/promises";
 import { FrameReader, FrameWriter } from "../codec.js";
 import { Context } from "../context.js";
 import { Dispatcher } from "../dispatcher.js";
-import { ANSWERS_CHECKPOINTS_FLAG, ANSWERS_UPGRADES_FLAG, Event, Reply } from "../frames.js";
+import {
+  ANSWERS_CHECKPOINTS_FLAG,
+  ANSWERS_UPGRADES_FLAG,
+  Command,
+  Event,
+  Reply,
+} from "../frames.js";
 import type { Awaitable, Service, StopReason } from "../service.js";
 import { InstanceState } from "../state.js";
 import { Program } from "./program.js";
@@ -81,6 +87,8 @@ export class Instance {
   }
 
   #handleFrame(frame: Frame): undefined {
+    // A program sends it by the clock.
+    if (frame.type === Command.SetMoveBlocker) return;
     if (frame.type === Reply.Snapshot) this.committedCount = this.commands.length;
     (frame.type < Reply.Hello ? this.commands : this.#replies).push(frame);
   }
@@ -128,6 +136,15 @@ export class Instance {
       idleCount = this.#state.holds.count === 0 && !service.isBusy?.() ? idleCount + 1 : 0;
       return idleCount > SETTLE_ITERATION_COUNT;
     }, "the handlers and holds");
+  }
+
+  /** Waits for the running work of a program, which only `Drain` shows. */
+  async drainProgram(): Promise<void> {
+    if (this.service) return;
+    await this.requestAnswer(Event.Drain, new Map()).catch((error) => {
+      if (!(error instanceof MoveError && error.isRefusal)) throw error;
+    });
+    await this.sendEvent(Event.Resume);
   }
 
   /** Starts a move, or with `Track` a replica, and returns every part. */

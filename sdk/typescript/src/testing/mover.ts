@@ -88,6 +88,7 @@ export class Mover {
     const commands = takeCommands(source);
     if (this.holder !== source) await this.holder.waitUntilIdle();
     if (reference) {
+      await reference.drainProgram();
       if (this.holder !== source) await reference.waitUntilIdle();
       checkCommands(commands, takeCommands(reference));
     }

@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 
 import { FrameReader, FrameWriter } from "../codec.js";
-import { SOCKET_VARIABLE } from "../runtime.js";
+import { SOCKET_VARIABLE, TEST_KIT_VARIABLE } from "../runtime.js";
 
 const START_TIMEOUT_MS = 60_000;
 
@@ -39,7 +39,7 @@ export class Program {
     const directory = await mkdtemp(join(tmpdir(), "splice-"));
     const path = join(directory, "socket");
     const server = createServer().listen(path);
-    const env = { ...process.env, [SOCKET_VARIABLE]: path };
+    const env = { ...process.env, [SOCKET_VARIABLE]: path, [TEST_KIT_VARIABLE]: "1" };
     const child = spawn(file, values, { env, stdio: ["ignore", 2, 2] });
     try {
       const exit = once(child, "exit").then(([status]) => {

@@ -97,6 +97,7 @@ export interface InternalNamespace extends EventEmitter {
   sockets: Map<string, InternalSocket>;
   adapter: InternalAdapter;
   _ids: number;
+  _fns: ((socket: InternalSocket, next: Callback) => void)[];
   _initAdapter(): void;
   _onServerSideEmit(event: unknown[]): void;
   run(socket: InternalSocket, done: Callback): void;
@@ -123,7 +124,7 @@ export interface InternalSocket extends EventEmitter, Owned {
   client: InternalClient;
   conn: Session;
   rooms: Set<string>;
-  handshake: { auth: unknown };
+  handshake: { auth: unknown; headers?: object };
   recovered: boolean;
   connected: boolean;
   flags: { timeout?: number };

@@ -1,7 +1,8 @@
 /** Moves what `connectionStateRecovery` keeps: recent packets, and the sessions of absent clients. */
 
 import { FIRST_LOG_KEY } from "../part-keys.js";
-import { deserializeValue, findProblem, serializeValue } from "../serialization.js";
+import { deserializeValue, serializeValue } from "../serialization.js";
+import { findProblem } from "../value-graph.js";
 import type { InternalNamespace, InternalServer, LoggedPacket } from "./internals.js";
 
 const PACKETS_PER_PART = 256;

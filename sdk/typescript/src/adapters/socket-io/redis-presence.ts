@@ -7,7 +7,13 @@
 import type { Writable } from "node:stream";
 
 import { waitWithTimeout } from "../../awaiting.js";
-import { callMethod, isNodeRedis, type RedisClient } from "../../redis.js";
+import {
+  callMethod,
+  closeClient,
+  duplicateClient,
+  isNodeRedis,
+  type RedisClient,
+} from "../../redis.js";
 
 const RETRY_DELAY_MS = 500;
 /** How long a source stays subscribed after its move, if the target does not replace it. */
@@ -99,11 +105,7 @@ export class Presence {
   }
 
   async #connectClient(): Promise<void> {
-    const { template } = this;
-    const options = isNodeRedis(template)
-      ? { socket: { ...Reflect.get(template, "options")?.socket, reconnectStrategy: false } }
-      : { retryStrategy: null, lazyConnect: true };
-    const client: RedisClient = await callMethod(template, "duplicate", options);
+    const client = await duplicateClient(this.template);
     const ended = new Promise<void>((resolve) => client.on("error", resolve).on("end", resolve));
     void ended.then(() => closeClient(client));
     await callMethod(client, "connect");
@@ -125,10 +127,6 @@ function sendCommand(client: RedisClient, ...words: string[]): Promise<unknown> 
   return isNodeRedis(client)
     ? callMethod(client, "sendCommand", words)
     : callMethod(client, "call", ...words);
-}
-
-function closeClient(client: RedisClient): void {
-  callMethod(client, "destroy" in client ? "destroy" : "disconnect").catch(() => {});
 }
 
 function ignoreMessage(): void {}

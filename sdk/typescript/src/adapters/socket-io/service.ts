@@ -1,13 +1,15 @@
 /** Attaches a Socket.IO server to the sidecar, and moves its sessions, sockets and rooms. */
 
+import { runInNewScope } from "../../async-scope.js";
 import type { Context } from "../../context.js";
+import { TEST_KIT_VARIABLE } from "../../runtime.js";
 import type { HttpRequest, InstanceInfo, MoveInfo, StopReason } from "../../service.js";
 import { type AdapterOptions, AdapterService } from "../adapter-service.js";
-import { HttpConnection } from "../http-connection.js";
+import { HttpConnection, type RequestRecord } from "../http-connection.js";
 import { FIRST_LOG_KEY } from "../part-keys.js";
-import type { RequestProperties } from "../request-properties.js";
 import type { SendWindow } from "../send-window.js";
-import { collectProperties, deserializeValue, serializeValue } from "../serialization.js";
+import { deserializeValue, serializeValue } from "../serialization.js";
+import { collectProperties } from "../value-graph.js";
 import { describeSetup, type SetupRecord } from "../work/listeners.js";
 import type { Owner } from "../work/owner.js";
 import { prepareRecovery, type Recovery } from "../work/recovery.js";
@@ -21,6 +23,7 @@ import {
   SOCKET_KEYS,
   Socket,
 } from "./internals.js";
+import { type HandlersRecord, NamespaceHandlers } from "./namespace-handlers.js";
 import { getNamespacePath, type NamespacePath, resolveNamespace } from "./namespaces.js";
 import { type LogRecord, RecoveryLogs } from "./recovery-log.js";
 import { isLegacyAdapter, RedisRelay } from "./redis-relay.js";
@@ -43,6 +46,9 @@ interface NamespaceSnapshot {
   nextAcknowledgementId: number;
   /** `data` and the application's other properties, in the order of `socketIds`. */
   properties: (object | undefined)[];
+  /** In the same order. One has no `headers` if they are those of its request. */
+  handshakes?: InternalSocket["handshake"][];
+  handlers?: HandlersRecord;
   socketIds: string[];
   /** The members of each room in the order of their joins, except for sockets' private rooms. */
   rooms: Map<string, Set<string>>;
@@ -54,7 +60,7 @@ interface NamespaceSnapshot {
 interface ServerSnapshot {
   namespaces: NamespaceSnapshot[];
   /** By the key of the session. */
-  requests?: [number, RequestProperties][];
+  requests?: [number, RequestRecord][];
   redisClientId?: string;
 }
 
@@ -71,6 +77,7 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
   readonly redisRelay?: RedisRelay;
   #engine: Engine;
   #logs: RecoveryLogs;
+  #handlers: NamespaceHandlers;
   /** By id. */
   #restoredSockets = new Map<string, RestoredSocket>();
   #observedAdapters = new WeakSet<object>();
@@ -82,7 +89,12 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     options: AdapterOptions,
   ) {
     super(context, io.httpServer, options, io.engine.opts.maxHttpBufferSize);
-    this.#engine = new Engine(io, this.output, context.state.isInTestKit);
+    this.#engine = new Engine(
+      io,
+      this.output,
+      context.state.isInTestKit || TEST_KIT_VARIABLE in process.env,
+    );
+    this.#handlers = new NamespaceHandlers(io);
     this.#logs = new RecoveryLogs(io);
     observeServer(io, this);
     this.redisRelay = RedisRelay.attachServer(context, io, this.work);
@@ -105,13 +117,18 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
   }
 
   handleConnection(socket: InternalSocket): void {
+    const owner = getOwner(socket);
+    // Each socket starts with a listener of "error".
+    owner.middlewareEvents = owner.connection.listenerSet
+      ?.listEvents()
+      .filter((it) => it !== "error");
     socket.conn.markDirty();
     this.#observeRooms(socket.nsp);
   }
 
   override handleActivate(instance: InstanceInfo): Promise<void> {
     this.redisRelay?.activateRelay();
-    return super.handleActivate(instance);
+    return this.#handlers.observeActivation(() => super.handleActivate(instance));
   }
 
   override findMoveBlocker(): string | undefined {
@@ -230,7 +247,7 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
   }
 
   protected snapshotConnections(): ServerSnapshot {
-    const requests: [number, RequestProperties][] = [];
+    const requests: [number, RequestRecord][] = [];
     for (const [key, { connection }] of this.#engine.sessions) {
       const properties = connection.snapshotProperties();
       if (properties) requests.push([key, properties]);
@@ -241,6 +258,12 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
       properties: Array.from(namespace.sockets.values(), (it) =>
         collectProperties(it, SOCKET_KEYS),
       ),
+      handshakes: Array.from(namespace.sockets.values(), ({ handshake, conn }) =>
+        handshake.headers === conn.request.headers
+          ? { ...handshake, headers: undefined }
+          : handshake,
+      ),
+      handlers: this.#handlers.describeHandlers(namespace),
       rooms: selectSharedRooms(namespace.adapter.rooms),
       socketIds: [...namespace.sockets.keys()],
       serverId: namespace.adapter.uid,
@@ -260,6 +283,11 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     } = Array.isArray(snapshot) ? ({ namespaces: snapshot } as ServerSnapshot) : snapshot;
     this.redisRelay?.restoreRelay(redisClientId);
     const sockets: InternalSocket[] = [];
+    // The restored state already has what these listeners did to it on the source.
+    const emitsNamespaces =
+      this.io.of("/").listenerCount("new_namespace") > 0 &&
+      namespaces.some(({ path }) => !this.io._nsps.has(path[0]));
+    const undoChanges = emitsNamespaces ? this.saveState() : undefined;
     for (const record of namespaces) {
       const members = record.socketIds.map((id) => {
         const restored = this.#restoredSockets.get(id);
@@ -277,12 +305,14 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
         for (const { session } of members) recovery.addFailure(session, problem);
       }
     }
+    undoChanges?.();
     this.#restoredSockets.clear();
     this.#logs.forgetParts();
     const replayedSessions = new Set<Session>();
     for (const [key, properties] of requests) {
       const session = this.#engine.sessions.get(key);
       if (session?.connection.restoreProperties(properties)) replayedSessions.add(session);
+      else session?.connection.restoreHead();
     }
     return () => {
       for (const socket of sockets)
@@ -293,11 +323,12 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
           "Engine.IO's middlewares",
           "setup",
         );
-        this.#engine.replayMiddlewares(session.connection, (problem) => {
+        const handleEnd = (problem?: string) => {
           if (problem) recovery.addFailure(session, problem);
           else for (const socket of session.client.sockets.values()) this.#emitConnection(socket);
           endOperation();
-        });
+        };
+        runInNewScope(() => this.#engine.replayMiddlewares(session.connection, handleEnd));
       }
     };
   }
@@ -316,11 +347,21 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     members.forEach((member, index) => {
       const { part, session, privateRoom } = member;
       const socket = member.socket ?? createSocket(namespace, session, part);
+      socket.handshake = record.handshakes?.[index] ?? socket.handshake;
+      socket.handshake.headers ??= session.request.headers;
       namespace.sockets.set(part.id, Object.assign(socket, record.properties[index]));
       adapter.sids.set(part.id, part.rooms);
       if (part.rooms.has(part.id)) adapter.rooms.set(part.id, privateRoom);
       recovery.addConnection(getOwner(socket));
       sockets.push(socket);
+    });
+    recovery.addCheck(() => {
+      const cause = record.handlers && this.#handlers.verifyHandlers(namespace, record.handlers);
+      if (cause)
+        recovery.addSharedFailure(
+          members.map(({ session }) => session),
+          cause,
+        );
     });
     for (const [name, members] of record.rooms) adapter.rooms.set(name, members);
     // Nobody has joined, but an adapter for several servers subscribes to each room on this event.
@@ -336,8 +377,10 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
 
   #emitConnection(socket: InternalSocket): void {
     const owner = getOwner(socket);
-    this.work.emitEvent(socket.nsp, "connect", [socket], owner, "setup");
-    this.work.emitEvent(socket.nsp, "connection", [socket], owner, "setup");
+    runInNewScope(() => {
+      this.work.emitEvent(socket.nsp, "connect", [socket], owner, "setup");
+      this.work.emitEvent(socket.nsp, "connection", [socket], owner, "setup");
+    });
   }
 
   /** Input from other servers that cannot be handed over concerns every client. */

@@ -135,7 +135,6 @@ export class Session extends EventEmitter implements Connection {
     this.#reportClose(reason);
     context.cancelTimer(this.record.key);
     this.#window?.closeWindow();
-    this.owner.work.releaseOwner(this.owner);
     this.engine.removeSession(this);
   }
 
@@ -317,6 +316,7 @@ export class Session extends EventEmitter implements Connection {
   #reportClose(reason: string): void {
     if (!this.record.isClosed) process.nextTick(() => this.emit("close", reason));
     this.record.isClosed = true;
+    this.owner.work.releaseOwner(this.owner);
   }
 }
 

@@ -41,6 +41,10 @@ class SocketConnection implements Connection, ListenerSet {
     this.socket.conn.markDirty();
   }
 
+  collectRequestValues(): (object | undefined)[] {
+    return this.socket.conn.connection.collectRequestValues();
+  }
+
   listEvents(): string[] {
     const names = [...LISTENER_ARRAYS.keys()].filter((name) => this.getListeners(name).length > 0);
     return [...listStringEvents(this.socket), ...names];

@@ -105,6 +105,7 @@ export class Comparer {
 
 export function describeDifference(name: string, scope: string, owner?: Owner): string {
   let advice = owner ? "keep it on the socket" : "keep it in the option state";
+  if (name.startsWith("stream ")) advice = "keep incomplete input on the socket";
   if (name === SESSION_STORE_NAME)
     advice =
       "give the session middleware an external store or one that the options snapshot and restore move";

@@ -1,7 +1,13 @@
 /** Compares the variables that connections' listeners and timers have captured. */
 
 import type { Owner } from "../work/owner.js";
-import { type Comparer, type Difference, describeDifference, type Summary } from "./comparer.js";
+import {
+  type Comparer,
+  type Difference,
+  describeDifference,
+  MAX_SMALL_VALUE_COUNT,
+  type Summary,
+} from "./comparer.js";
 import { ConnectionScopes } from "./connection-scopes.js";
 import { hashText, type OwnerKey } from "./digest.js";
 import { getSource } from "./inspector.js";
@@ -10,21 +16,23 @@ import { listLoopVariables } from "./loop-variables.js";
 import type { ModuleCheck } from "./module-check.js";
 import { getReceiverName, type ModuleScopes } from "./module-scopes.js";
 import { type Features, selectSample } from "./sample.js";
-import type { Steps } from "./steps.js";
+import { runSteps, type Steps } from "./steps.js";
 import { isObject } from "./value-kinds.js";
 
-/** Reading one connection takes about 0.2 ms. A pause reads those that the scan has chosen... */
+/** The target compares the connections that the scan has chosen first, while it can still refuse. */
 const SAMPLED_CONNECTION_COUNT = 8;
-/** ...and some that have had input since. */
-const MAX_COMPARED_CONNECTION_COUNT = 16;
+/** Reading a connection takes about 0.1 ms. For this long, a pause reads those without new input. */
+const IDLE_READ_BUDGET_MS = 100;
+/** How many values of one variable are compared, for all connections together. */
+const TOTAL_VALUE_COUNT = 65_536;
 const CONNECTIONS_PER_STEP = 4;
+export const CONNECTIONS_PER_BATCH = 16;
 
 type ConnectionVariable = [name: string, summary: Summary, distinctCount: number];
 export type ConnectionRecord = [key: OwnerKey, ConnectionVariable[]];
 
 interface ScanResult {
   scopes: ConnectionScopes;
-  variables: ConnectionVariable[];
   /** That of the owner at the scan. */
   inputCount: number;
 }
@@ -63,10 +71,11 @@ export class ConnectionCheck {
       }
       for (const scopes of batch) {
         const features: Features = new Map();
-        const variables = this.#summarizeVariables(scopes, features);
+        const variables = this.#summarizeVariables(scopes, (values, name) =>
+          this.comparer.summarizeValues(values, features, hashText(0, name)),
+        );
         this.#scanResults.set(scopes.owner, {
           scopes,
-          variables,
           inputCount: scopes.owner.inputCount,
         });
         if (variables.length > 0) this.#candidates.set(scopes.owner, features);
@@ -85,8 +94,8 @@ export class ConnectionCheck {
     const scopes = this.#scanResults.get(owner)?.scopes;
     if (!scopes) return;
     const { localNames } = this.comparer;
-    if (owner.hasIterator && owner.loopSite) {
-      const name = listLoopVariables(owner.loopSite).find(
+    if (owner.hasIterator && owner.latestWait) {
+      const name = listLoopVariables(owner.latestWait[0]).find(
         (name) => !scopes.variables.has(name) && !localNames.includes(name),
       );
       if (name) return `the variable "${name}" of a loop`;
@@ -109,42 +118,53 @@ export class ConnectionCheck {
     }
   }
 
-  /** Reads at most `MAX_COMPARED_CONNECTION_COUNT` connections again. */
-  snapshotSample(): ConnectionRecord[] {
-    const owners = new Set([...this.#sample].filter((it) => !it.isClosed));
-    // A small service is compared completely, with the connections that have opened since the scan.
-    const isSmall = this.#scanResults.size <= MAX_COMPARED_CONNECTION_COUNT;
+  /** Describes all connections. Those that most likely differ on the target come first. */
+  snapshotConnections(): ConnectionRecord[] {
+    const deadline = performance.now() + IDLE_READ_BUDGET_MS;
+    const owners = this.comparer.listOwners();
     const hasNewInput = (it: Owner) => it.inputCount !== this.#scanResults.get(it)?.inputCount;
-    for (const owner of isSmall ? this.comparer.listOwners() : this.#candidates.keys()) {
-      if (owners.size === MAX_COMPARED_CONNECTION_COUNT) break;
-      if (!owner.isClosed && (isSmall || hasNewInput(owner))) owners.add(owner);
-    }
-    if (this.#candidates.size > MAX_COMPARED_CONNECTION_COUNT)
-      this.comparer.notices.add("compares the captured variables of only a sample of connections");
-    const connections = Array.from(owners, (owner) => {
-      const scopes = this.#scanResults.get(owner)?.scopes;
-      return scopes && !scopes.isMutable ? scopes : this.#createScopes(owner, scopes);
+    const sample = [...this.#sample].filter((it) => !it.isClosed);
+    const queue = [...new Set([...sample, ...owners.filter(hasNewInput), ...owners])];
+    const maxValueCount = Math.max(MAX_SMALL_VALUE_COUNT, TOTAL_VALUE_COUNT / owners.length);
+    const summarize = cacheByObject((values): Summary => {
+      const { hash, valueCount } = runSteps(this.comparer.digestValues(values, { maxValueCount }));
+      return [hash, valueCount];
     });
-    ConnectionScopes.readAll(connections);
-    return connections
-      .map((it): ConnectionRecord => [it.owner.connection.key, this.#summarizeVariables(it)])
-      .filter(([, variables]) => variables.length > 0);
+    const records: ConnectionRecord[] = [];
+    while (queue.length > 0) {
+      const readsIdle = performance.now() < deadline;
+      const batch = queue.splice(0, CONNECTIONS_PER_BATCH).map((owner) => {
+        const scopes = this.#scanResults.get(owner)?.scopes;
+        const isCurrent = !scopes?.isMutable || (!readsIdle && !hasNewInput(owner));
+        return scopes && isCurrent ? scopes : this.#createScopes(owner, scopes);
+      });
+      ConnectionScopes.readAll(batch);
+      for (const scopes of batch) {
+        const variables = this.#summarizeVariables(scopes, (values) => summarize(values));
+        if (variables.length > 0) records.push([scopes.owner.connection.key, variables]);
+      }
+    }
+    return records;
   }
 
-  /** Returns the other connections as they were scanned, for the target of a forced move. */
-  listRemainingRecords(sample: ConnectionRecord[]): ConnectionRecord[] {
-    const sampledKeys = new Set(sample.map(([key]) => key));
-    return Array.from(
-      this.#scanResults,
-      ([owner, { variables }]): ConnectionRecord => [owner.connection.key, variables],
-    ).filter(([key, variables]) => variables.length > 0 && !sampledKeys.has(key));
+  /** The result is valid until the application runs again. A new revision may drop variables. */
+  createComparison(
+    isNewRevision: boolean,
+  ): (records: [Owner, ConnectionVariable[]][]) => Difference[] {
+    const matchers = new Map<Summary, (values: Set<unknown>) => boolean>();
+    const matchesSummary = (values: Set<unknown>, summary: Summary) => {
+      const matches =
+        matchers.get(summary) ?? cacheByObject((it) => this.comparer.matchesSummary(it, summary));
+      matchers.set(summary, matches);
+      return matches(values);
+    };
+    return (records) => this.#findDifferences(records, isNewRevision, matchesSummary);
   }
 
-  /** Adds the names of the differing variables to `lostNames`. A new revision may drop variables. */
-  findDifferences(
+  #findDifferences(
     records: [Owner, ConnectionVariable[]][],
     isNewRevision: boolean,
-    lostNames = new Set<string>(),
+    matchesSummary: (values: Set<unknown>, summary: Summary) => boolean,
   ): Difference[] {
     const expected = new Map(
       records.map(([owner, entries]) => [this.#createScopes(owner), entries]),
@@ -159,8 +179,7 @@ export class ConnectionCheck {
       for (const [name, summary] of entries) {
         if (this.comparer.localNames.includes(name) || (isNewRevision && !variables.has(name)))
           continue;
-        if (this.comparer.matchesSummary(variables.get(name) ?? [], summary)) continue;
-        lostNames.add(name);
+        if (matchesSummary(variables.get(name) ?? new Set(), summary)) continue;
         differences.push([owner, describeDifference(name, owner.connection.description, owner)]);
       }
     }
@@ -173,7 +192,10 @@ export class ConnectionCheck {
     this.#sample.clear();
   }
 
-  #summarizeVariables({ variables, scripts }: ConnectionScopes, features?: Features) {
+  #summarizeVariables(
+    { variables, scripts }: ConnectionScopes,
+    summarize: (values: Set<unknown>, name: string) => Summary,
+  ) {
     const isSkipped = (value: unknown) =>
       isObject(value) &&
       (this.#movedObjects.has(value) ||
@@ -184,12 +206,7 @@ export class ConnectionCheck {
       if (this.comparer.localNames.includes(name) || [...values].some(isSkipped)) continue;
       const kind = this.comparer.findDisposableKind(scripts.get(name) ?? [], name, values);
       if (kind) this.comparer.addResetNotice(name, kind);
-      else
-        entries.push([
-          name,
-          this.comparer.summarizeValues(values, features, hashText(0, name)),
-          values.size,
-        ]);
+      else entries.push([name, summarize(values, name), values.size]);
     }
     return entries;
   }
@@ -197,4 +214,16 @@ export class ConnectionCheck {
   #createScopes(owner: Owner, previous?: ConnectionScopes): ConnectionScopes {
     return new ConnectionScopes(owner, this.modules, this.comparer.localNames, previous);
   }
+}
+
+/** Many connections capture the same object, such as that of their room. */
+function cacheByObject<T>(compute: (values: Set<unknown>) => T): (values: Set<unknown>) => T {
+  const results = new Map<unknown, T>();
+  return (values) => {
+    const [value] = values;
+    if (values.size !== 1) return compute(values);
+    const result = results.get(value) ?? compute(values);
+    results.set(value, result);
+    return result;
+  };
 }

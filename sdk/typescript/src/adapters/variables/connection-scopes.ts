@@ -1,7 +1,9 @@
 /** Reads the variables that a connection's listeners and timers have captured. */
 
+import { isMovable } from "../value-graph.js";
 import { isInputEvent, listApplicationListeners } from "../work/listeners.js";
 import type { Owner } from "../work/owner.js";
+import { getSymbolId } from "./initial-objects.js";
 import { type Closure, getSource, readClosures, type Scope, type Script } from "./inspector.js";
 import {
   type ApplicationClass,
@@ -11,8 +13,10 @@ import {
   type ModuleScopes,
   type Variables,
 } from "./module-scopes.js";
+import { listUnmovedInstances } from "./request-instances.js";
 import { getRecoveryFlags, listUsedNames } from "./source-text.js";
-import { getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
+import { findStream, readStreamContents } from "./stream-consumers.js";
+import { getField, getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
 
 /** An object with more fields is data, and is not searched for functions. */
 const MAX_METHOD_COUNT = 64;
@@ -33,6 +37,8 @@ export class ConnectionScopes {
   #functions: unknown[] = [];
   /** Those of `#functions` that have captured a variable. */
   #capturingFunctions = new Set<unknown>();
+  /** The functions that parse a stream's input. A package's may have captured some as a string. */
+  #parsers = new Set<unknown>();
   #readCount = 0;
 
   constructor(
@@ -42,12 +48,15 @@ export class ConnectionScopes {
     /** An earlier result, which tells the functions that are worth reading. */
     previous?: ConnectionScopes,
   ) {
+    this.#addUnmovedProperties();
+    if (owner.hasIterator) this.#addStreams();
     if (previous) {
-      this.#functions = [...previous.#capturingFunctions];
+      for (const callback of previous.#capturingFunctions) this.#addFunction(callback);
       return;
     }
     for (const listener of listApplicationListeners(owner)) this.#addFunction(listener);
-    for (const timer of owner.setupTimers?.values() ?? []) this.#addFunction(timer._onTimeout);
+    for (const [{ timer }] of owner.setupTimers?.values() ?? [])
+      this.#addFunction(timer._onTimeout);
     for (const value of Object.values(owner.connection.socket ?? {})) this.#addFunction(value);
   }
 
@@ -71,6 +80,35 @@ export class ConnectionScopes {
     const isInstance = (value: unknown) =>
       Object.prototype.isPrototypeOf.call(prototype, value as object);
     return [...this.variables.values()].some((values) => [...values].some(isInstance));
+  }
+
+  /** Adds the values of the socket and its request that the snapshot omits. */
+  #addUnmovedProperties(): void {
+    const { connection } = this.owner;
+    const requestValues =
+      connection.collectRequestValues?.().filter((it) => it !== undefined) ?? [];
+    for (const [path, value] of listUnmovedInstances(requestValues))
+      addValue(this.variables, path, value);
+    const { socket = {} } = connection;
+    for (const key of Object.getOwnPropertySymbols(socket)) {
+      const value = getField(socket, key);
+      if (typeof getSymbolId(key) === "number" && isObject(value) && !isMovable(value))
+        addValue(this.variables, `socket[${key.description}]`, value);
+    }
+  }
+
+  #addStreams(): void {
+    for (const listener of listApplicationListeners(this.owner, (event) => event === "message")) {
+      const stream = findStream(listener);
+      if (!stream) continue;
+      this.isMutable = true;
+      const { variables, functions } = readStreamContents(stream);
+      for (const [name, value] of variables) addValue(this.variables, name, value);
+      for (const parser of functions) {
+        this.#parsers.add(parser);
+        this.#addFunction(parser);
+      }
+    }
   }
 
   #addClosure(closure: Closure): void {
@@ -107,7 +145,8 @@ export class ConnectionScopes {
       statelessSources.add(getSource(callback));
     } else if (script.origin === "package") {
       // A package's flags, such as that of a heartbeat, are not the application's data.
-      for (const scope of listInnerScopes(closure)) this.#addScope(callback, scope, false);
+      for (const scope of listInnerScopes(closure))
+        this.#addScope(callback, scope, this.#parsers.has(callback));
     } else if (scopes[0]?.description === "Bound") this.#addScope(callback, scopes[0]);
   }
 

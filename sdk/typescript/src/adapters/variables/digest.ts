@@ -1,6 +1,8 @@
 /** Hashes the data that variables refer to, so that two processes can compare it. */
 
+import { Hash } from "node:crypto";
 import { ServerResponse } from "node:http";
+import { StringDecoder } from "node:string_decoder";
 import { types } from "node:util";
 import { crc32 } from "node:zlib";
 
@@ -45,6 +47,8 @@ export interface Digest {
   valueCount: number;
   /** For each connection, the part of `hash` from the entries and objects that refer to it. */
   ownerHashes: Map<OwnerKey, number>;
+  /** With `findOwnerKey`, by path, the hash of each field or entry that refers to no connection. */
+  sharedHashes?: Map<number, number>;
 }
 
 /**
@@ -63,7 +67,13 @@ export function* digestValues(values: Iterable<unknown>, options: DigestOptions)
     yield;
   }
   const { hash, valueCount, ownerHashes } = digester;
-  return { hash: valueCount > maxValueCount ? undefined : hash, valueCount, ownerHashes };
+  const sharedHashes = options.findOwnerKey && digester.listSharedHashes();
+  return {
+    hash: valueCount > maxValueCount ? undefined : hash,
+    valueCount,
+    ownerHashes,
+    sharedHashes,
+  };
 }
 
 class Digester {
@@ -74,7 +84,19 @@ class Digester {
   #paths = new Map<unknown, number>();
   #queue: [object: object, path: number, ownerKey?: OwnerKey][] = [];
 
-  constructor(private readonly options: DigestOptions) {}
+  /** With `findOwnerKey`, by path, the field or entry of the root that has the value. */
+  #branches?: Map<number, { path: number; hash: number; hasOwner: boolean }>;
+  /** The path of the object whose contents are being added. */
+  #parentPath = 0;
+
+  constructor(private readonly options: DigestOptions) {
+    if (options.findOwnerKey) this.#branches = new Map();
+  }
+
+  listSharedHashes(): Map<number, number> {
+    const branches = [...(this.#branches?.values() ?? [])].filter((it) => !it.hasOwner);
+    return new Map(branches.map(({ path, hash }) => [path, hash]));
+  }
 
   /** Yields after each entry, so that no step grows with the size of a collection. */
   *addValues(values: Iterable<unknown>): Steps {
@@ -96,6 +118,7 @@ class Digester {
   }
 
   *#addObject(object: object, path: number, ownerKey?: OwnerKey): Steps {
+    this.#parentPath = path;
     const hasKeys = !Array.isArray(object) && !ArrayBuffer.isView(object);
     const keys = hasKeys ? (this.options.getKnownKeys(object) ?? Object.keys(object)) : [];
     if (this.options.visitObject?.(object, keys) === false) return;
@@ -122,6 +145,17 @@ class Digester {
   #addHash(path: number, hash: number, ownerKey?: OwnerKey): void {
     this.hash = (this.hash + hash) | 0;
     this.options.visitValue?.(path, hash);
+    if (this.#branches && path !== 0) {
+      // The value of an entry has the complement of its key's path.
+      const branch = this.#branches.get(this.#parentPath || ~path) ?? {
+        path,
+        hash: 0,
+        hasOwner: false,
+      };
+      branch.hash = (branch.hash + hash) | 0;
+      branch.hasOwner ||= ownerKey !== undefined;
+      this.#branches.set(path, branch);
+    }
     if (ownerKey === undefined) return;
     this.ownerHashes.set(ownerKey, ((this.ownerHashes.get(ownerKey) ?? 0) + hash) | 0);
   }
@@ -226,7 +260,17 @@ function describeLeaf(value: unknown): string | undefined {
   if (kind === "data" || ArrayBuffer.isView(value) || types.isAnyArrayBuffer(value)) return;
   if (kind === "connection") return `socket ${getSocketKey(value)}`;
   if (types.isDate(value)) return `date ${value.getTime()}`;
+  if (value instanceof StringDecoder) return `decoder ${Reflect.get(value, "lastNeed")}`;
+  if (value instanceof Hash) return describeHash(value);
   return value instanceof URL || value instanceof URLSearchParams ? `url ${value}` : kind;
+}
+
+function describeHash(hash: Hash): string {
+  try {
+    return `hash ${hash.copy().digest("hex")}`;
+  } catch {
+    return "finalized hash";
+  }
 }
 
 /** FNV-1a with the finalizer of MurmurHash3, so that the terms of a sum do not cancel. */

@@ -15,15 +15,14 @@ import { countEntries, type Digest, getSocketKey, type OwnerKey } from "./digest
 import { classifyName } from "./disposable.js";
 import { readClosures } from "./inspector.js";
 import { listInnerScopes, type ModuleScopes, type Variables } from "./module-scopes.js";
-import { type Features, selectSample } from "./sample.js";
 import { buildNamePattern } from "./source-text.js";
 import { runInSlices, runSteps, type Steps } from "./steps.js";
 import { getField, getValueKind, isObject, listFields } from "./value-kinds.js";
 
-/** How many values of all module variables a pause digests. */
-const PAUSE_VALUE_COUNT = 4096;
-const SAMPLED_ENTRY_COUNT = 8;
-const MAX_CANDIDATE_COUNT = 32_768;
+/** How many values of changed variables a pause digests. A variable beyond that refuses the move. */
+const PAUSE_VALUE_COUNT = 524_288;
+/** How many values it digests of large variables that had not changed at the scan. */
+const UNCHANGED_VALUE_COUNT = 32_768;
 /** In a forced move, how many values for each connection the target reads of a lost variable. */
 const FORCED_VALUES_PER_CONNECTION = 64;
 
@@ -32,12 +31,13 @@ type EntryKey = string | number | [OwnerKey];
 
 export interface ModuleVariable {
   name: string;
-  /** Undefined if a value that was large at the start has changed, and cannot be compared. */
+  /** Undefined if the value has changed, and is too large to compare. */
   summary?: Summary;
-  /** For a collection that is too large for the pause. */
+  /** Release 0.3.0 sends these samples of a large collection. */
   entries?: [EntryKey, Summary][];
   /** Only in a forced move. */
   ownerHashes?: Map<OwnerKey, number>;
+  sharedHashes?: Map<number, number>;
 }
 
 interface Table {
@@ -45,10 +45,6 @@ interface Table {
   object: object;
   keys: string[];
   hash?: number;
-}
-
-interface ScanResult extends Digest {
-  sampledKeys?: Set<unknown>;
 }
 
 export class ModuleCheck {
@@ -61,7 +57,7 @@ export class ModuleCheck {
   #tables = new Map<object, Table>();
   /** The variables that a pause does not read, unless the scan finds that they have changed. */
   #largeNames = new Set<string>();
-  #scanResults = new Map<string, ScanResult>();
+  #scanResults = new Map<string, Digest>();
   #changedTableNames = new Set<string>();
   #disposableNames = new Set<string>();
   #pendingInitialization?: Promise<unknown>;
@@ -123,13 +119,11 @@ export class ModuleCheck {
           continue;
         if (classifyName(name) === "cache" && this.#checkDisposable(name, values)) continue;
         const options = { maxValueCount, findOwnerKey, visitObject };
-        const digest: ScanResult = yield* this.comparer.digestValues(values, options);
+        const digest = yield* this.comparer.digestValues(values, options);
         const isChanged = this.#isChanged(name, digest);
         yield;
         if (isChanged && this.#checkDisposable(name, values)) continue;
         this.#scanResults.set(name, digest);
-        if (isChanged && digest.hash !== undefined && digest.valueCount > MAX_SMALL_VALUE_COUNT)
-          digest.sampledKeys = yield* this.#sampleEntries(values);
       }
     }
     for (const table of this.#tables.values()) {
@@ -163,14 +157,14 @@ export class ModuleCheck {
     return [shared, moved];
   }
 
-  /** Digests each small variable, `PAUSE_VALUE_COUNT` values of larger ones, and samples of the rest. */
+  /** Digests the small variables, the changed ones, and some of the others. */
   snapshotVariables(isForced: boolean): ModuleVariable[] {
     const records: ModuleVariable[] = Array.from(this.#changedTableNames, (name) => ({ name }));
     const changedResults = [...this.#scanResults].filter(([name, it]) => this.#isChanged(name, it));
     const variables = this.#readVariables(changedResults.map(([name]) => name));
     const findOwnerKey = isForced ? this.#createOwnerFinder(false) : undefined;
     // The large variables that had not changed at the scan get the rest of the budget.
-    const isOptional = ([name, result]: [string, ScanResult]) =>
+    const isOptional = ([name, result]: [string, Digest]) =>
       result.valueCount > MAX_SMALL_VALUE_COUNT && !this.#isChanged(name, result);
     const results = [...this.#scanResults].sort(
       (first, second) =>
@@ -178,8 +172,12 @@ export class ModuleCheck {
         first[1].valueCount - second[1].valueCount,
     );
     let maxValueCount = PAUSE_VALUE_COUNT;
+    let unchangedCount = 0;
     for (const [name, result] of results) {
-      if (isOptional([name, result]) && result.valueCount > maxValueCount) continue;
+      if (isOptional([name, result])) {
+        unchangedCount += result.valueCount;
+        if (unchangedCount > Math.min(UNCHANGED_VALUE_COUNT, maxValueCount)) continue;
+      }
       const values = variables.get(name) ?? new Set();
       let digest: Digest = { ...result, hash: undefined };
       if (result.hash !== undefined && result.valueCount <= maxValueCount) {
@@ -194,18 +192,10 @@ export class ModuleCheck {
           }),
         );
       if (!this.#isChanged(name, digest) || this.#checkDisposable(name, values)) continue;
-      const record: ModuleVariable = { name, summary: [digest.hash, digest.valueCount] };
-      if (isForced) record.ownerHashes = (digest.hash === undefined ? result : digest).ownerHashes;
+      const { ownerHashes, sharedHashes } = digest.hash === undefined ? result : digest;
+      const record: ModuleVariable = isForced ? { name, ownerHashes, sharedHashes } : { name };
+      if (digest.hash !== undefined) record.summary = [digest.hash, digest.valueCount];
       records.push(record);
-      if (digest.hash !== undefined) continue;
-      // The target's initial value is large too, so its size shows nothing.
-      if (this.#largeNames.has(name)) record.summary = undefined;
-      this.comparer.notices.add(`compares only a sample of "${name}"`);
-      record.entries = Array.from(result.sampledKeys ?? [], (key) => {
-        const socketKey = getSocketKey(key);
-        const entryKey = socketKey === undefined ? key : [socketKey];
-        return [entryKey, this.comparer.summarizeValues([getEntry(values, key)])];
-      }).filter(([key]) => !isObject(key) || Array.isArray(key)) as [EntryKey, Summary][];
     }
     return records;
   }
@@ -215,7 +205,8 @@ export class ModuleCheck {
     const differences: Difference[] = [];
     const variables =
       records.length > 0 ? this.#readVariables(records.map(({ name }) => name)) : undefined;
-    for (const { name, summary, entries = [], ownerHashes } of records) {
+    for (const record of records) {
+      const { name, summary, entries = [] } = record;
       const values = variables?.get(name);
       if (!values) continue;
       const matchesEntry = ([key, entrySummary]: [EntryKey, Summary]) => {
@@ -229,7 +220,7 @@ export class ModuleCheck {
         continue;
       const files = Array.from(this.modules.scripts.get(name) ?? [], ({ url }) => basename(url));
       const cause = describeDifference(name, files.slice(0, 3).join(" or ") || "the service");
-      const owners = this.#listDifferingOwners(values, ownerHashes).flatMap(
+      const owners = this.#listDifferingOwners(values, record).flatMap(
         (key) => getOwner(key) ?? [],
       );
       const affectsAll = owners.length === 0 && this.comparer.affectsConnections(name);
@@ -239,11 +230,17 @@ export class ModuleCheck {
     return differences;
   }
 
-  #listDifferingOwners(values: Set<unknown>, ownerHashes?: Map<OwnerKey, number>): OwnerKey[] {
+  /** Returns none if the difference is not limited to certain connections. */
+  #listDifferingOwners(
+    values: Set<unknown>,
+    { ownerHashes, sharedHashes }: ModuleVariable,
+  ): OwnerKey[] {
     if (!ownerHashes?.size) return [];
     const findOwnerKey = this.#createOwnerFinder(false);
     const maxValueCount = PAUSE_VALUE_COUNT + FORCED_VALUES_PER_CONNECTION * ownerHashes.size;
     const digest = runSteps(this.comparer.digestValues(values, { maxValueCount, findOwnerKey }));
+    for (const [path, hash] of sharedHashes ?? [])
+      if (digest.sharedHashes?.get(path) !== hash) return [];
     return [...ownerHashes.keys()].filter(
       (it) => digest.ownerHashes.get(it) !== ownerHashes.get(it),
     );
@@ -322,20 +319,6 @@ export class ModuleCheck {
       getKnownKeys: (it) => (it === object && hasFixedKeys ? keys : undefined),
     });
     return hash;
-  }
-
-  *#sampleEntries([collection]: Set<unknown>): Steps<Set<unknown>> {
-    const candidates = new Map<unknown, Features>();
-    const isRecord = isData(collection) && !(Symbol.iterator in collection);
-    const keys =
-      collection instanceof Map ? collection.keys() : isRecord ? Object.keys(collection) : [];
-    for (const key of keys) {
-      const features: Features = new Map();
-      this.comparer.summarizeValues([getEntry([collection], key)], features);
-      if (candidates.set(key, features).size === MAX_CANDIDATE_COUNT) break;
-      yield;
-    }
-    return yield* selectSample(candidates, SAMPLED_ENTRY_COUNT);
   }
 
   /** With `readsClosures`, a function belongs to the socket that it has captured. */

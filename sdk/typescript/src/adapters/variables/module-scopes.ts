@@ -1,6 +1,7 @@
 /** The application's scopes that exist at its start: those of modules, `main` and factories. */
 
 import { types } from "node:util";
+import { crc32 } from "node:zlib";
 
 import {
   type Closure,
@@ -47,6 +48,8 @@ export class ModuleScopes {
   readonly scripts = new Map<string, Set<Script>>();
   /** The text of all the application's modules. */
   readonly source: string;
+  /** The hash of that text, in any order of the modules. */
+  readonly sourceKey: number;
   /** Of any origin. */
   #initialFunctions: WeakSet<object>;
   #applicationFunctions = new WeakSet<object>();
@@ -95,6 +98,7 @@ export class ModuleScopes {
     }
     const scripts = new Set(Array.from(functions.values(), ({ script }) => script));
     this.source = Array.from(scripts, (it) => it.source).join(";\n");
+    this.sourceKey = [...scripts].reduce((sum, it) => sum + crc32(it.source), 0);
     this.#assignedFields = new Set(listAssignedFields(this.source));
     this.#classes = [...functions.keys()]
       .map((it): [ApplicationClass, string] => [it as ApplicationClass, getSource(it)])

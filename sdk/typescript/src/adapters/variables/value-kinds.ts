@@ -1,5 +1,6 @@
 /** Tells an application's data from the handles that each process opens for itself. */
 
+import { Hash } from "node:crypto";
 import { EventEmitter } from "node:events";
 import { types } from "node:util";
 
@@ -27,6 +28,7 @@ const MAX_SEARCHED_COUNT = 500;
 const classes = new WeakMap<object, ClassInfo>([
   ...DATA_CLASSES.map(({ prototype }): [object, ClassInfo] => [prototype, { kind: "data" }]),
   [Promise.prototype, { kind: "pending" }],
+  [Hash.prototype, { kind: "opaque" }],
 ]);
 /** A lazy getter replaces itself by its result, which is no change of state. */
 const getterKeys = new WeakMap<object, Set<string>>();
@@ -47,6 +49,10 @@ export function getValueKind(value: object): ValueKind {
 /** Returns whether no package or built-in class other than a container defines `value`. */
 export function isApplicationData(value: object): boolean {
   return getClassInfo(value).kind === "data";
+}
+
+export function hasPrivateFields(value: object): boolean {
+  return getClassInfo(value).hasPrivateFields ?? false;
 }
 
 export function registerDataClass(prototype: object): void {

@@ -1,13 +1,17 @@
 /**
  * Finds the variables whose values a move would lose. They cannot be set from outside, so the source
  * sends digests, and the target compares its own after the connection listeners. The source scans
- * everything ahead of the pause, which then compares a bounded part. See journal/node-variables.md.
+ * everything ahead of the pause, which reads again what may have changed. See journal/node-variables.md.
  */
 
 import type { MoveInfo } from "../../service.js";
 import type { Owner } from "../work/owner.js";
 import { Comparer, type Difference } from "./comparer.js";
-import { ConnectionCheck, type ConnectionRecord } from "./connection-check.js";
+import {
+  CONNECTIONS_PER_BATCH,
+  ConnectionCheck,
+  type ConnectionRecord,
+} from "./connection-check.js";
 import type { OwnerKey } from "./digest.js";
 import { recordInitialObjects } from "./initial-objects.js";
 import { ModuleCheck, type ModuleVariable } from "./module-check.js";
@@ -20,13 +24,18 @@ import { isObject } from "./value-kinds.js";
 const MODULE_TIMEOUT_MS = 6000;
 const CONNECTION_TIMEOUT_MS = 3000;
 const SAMPLE_TIMEOUT_MS = 1000;
+/** How long both sides together compare connections within the freeze timeout. */
+const COMPARISON_BUDGET_MS = 250;
 
 export interface VariablesRecord {
   /** Only those that have changed since the start. The others may differ between processes. */
   modules: ModuleVariable[];
+  /** Those that most likely differ. Release 0.3.0 compares no others in an unforced move. */
   connections: ConnectionRecord[];
-  /** Only in a forced move. */
   remainingConnections?: ConnectionRecord[];
+  /** How long the source has read variables in the pause. */
+  durationMs?: number;
+  sourceKey?: number;
   notices: string[];
 }
 
@@ -34,8 +43,11 @@ export class VariableCheck {
   #comparer: Comparer;
   #moduleCheck: ModuleCheck;
   #connectionCheck: ConnectionCheck;
-  /** On a target, the connections' variables that have differed in the sample. */
-  #lostNames = new Set<string>();
+  readonly sourceKey: number;
+  /** On a target, the time of the comparisons so far. */
+  #comparisonMs = 0;
+  /** Compares the connections for which the latest `findDifferences` has had no time. */
+  findRemainingDifferences = (): Difference[] => [];
 
   constructor(
     state: object | undefined,
@@ -44,7 +56,8 @@ export class VariableCheck {
     listOwners: () => Owner[],
   ) {
     const modules = new ModuleScopes();
-    recordInitialObjects(modules.readVariables());
+    this.sourceKey = modules.sourceKey;
+    recordInitialObjects(modules.readVariables(), modules.findUsedNames(snapshotHooks), state);
     this.#comparer = new Comparer(modules.source, localNames, listOwners);
     if (state) this.#comparer.skippedObjects.add(state);
     // A variable with a whole package would otherwise compare that package's own variables.
@@ -80,55 +93,49 @@ export class VariableCheck {
   }
 
   snapshotVariables(isForced: boolean): VariablesRecord {
+    const startTime = performance.now();
     const modules = this.#moduleCheck.snapshotVariables(isForced);
-    const connections = this.#connectionCheck.snapshotSample();
+    const connections = this.#connectionCheck.snapshotConnections();
     return {
       modules,
+      remainingConnections: connections.splice(CONNECTIONS_PER_BATCH),
       connections,
-      remainingConnections: isForced ? this.#connectionCheck.listRemainingRecords(connections) : [],
+      durationMs: performance.now() - startTime,
+      sourceKey: this.sourceKey,
       notices: [...this.#comparer.notices],
     };
   }
 
   findDifferences(record: VariablesRecord, owners: Owner[], isNewRevision: boolean): Difference[] {
+    const { modules, connections, remainingConnections = [], durationMs } = record;
+    const startTime = performance.now();
+    const deadline = startTime + COMPARISON_BUDGET_MS - (durationMs ?? 0) - this.#comparisonMs;
     const getOwner = createOwnerIndex(owners);
-    this.#lostNames.clear();
-    return [
-      ...this.#moduleCheck.findDifferences(record.modules, getOwner),
-      ...this.#connectionCheck.findDifferences(
-        resolveOwners(record.connections, getOwner),
-        isNewRevision,
-        this.#lostNames,
-      ),
+    // Release 0.3.0 sends no duration, and the values of its scan, which may be outdated.
+    const isCurrent = durationMs !== undefined;
+    const records = resolveOwners([...connections, ...remainingConnections], getOwner);
+    const compareConnections = this.#connectionCheck.createComparison(isNewRevision);
+    const sampleDifferences = compareConnections(records.splice(0, connections.length));
+    if (!isCurrent && sampleDifferences.length === 0) records.length = 0;
+    const differences = [
+      ...this.#moduleCheck.findDifferences(modules, getOwner),
+      ...sampleDifferences,
     ];
+    const compareUntil = (isDone: (differences: Difference[]) => boolean) => {
+      const found: Difference[] = [];
+      while (records.length > 0 && !isDone(found))
+        found.push(...compareConnections(records.splice(0, CONNECTIONS_PER_BATCH)));
+      return found;
+    };
+    // One difference refuses the move.
+    if (differences.length === 0)
+      differences.push(
+        ...compareUntil((found) => found.length > 0 || performance.now() > deadline),
+      );
+    this.#comparisonMs += performance.now() - startTime;
+    this.findRemainingDifferences = () => compareUntil(() => false);
+    return differences;
   }
-
-  /**
-   * After a forced move whose sample has lost a variable, finds the other connections that have lost
-   * it. Each is compared in a slice after the activation, or before its first input if that is earlier.
-   */
-  async checkRemainingConnections(
-    { remainingConnections = [] }: VariablesRecord,
-    owners: Owner[],
-    handleDifference: (difference: Difference) => void,
-  ): Promise<void> {
-    if (this.#lostNames.size === 0) return;
-    const records = resolveOwners(remainingConnections, createOwnerIndex(owners));
-    for (const [owner, variables] of records) {
-      owner.checkBeforeInput = () => {
-        owner.checkBeforeInput = undefined;
-        if (owner.isClosed) return;
-        const lostVariables = variables.filter(([name]) => this.#lostNames.has(name));
-        const [difference] = this.#connectionCheck.findDifferences([[owner, lostVariables]], false);
-        if (difference) handleDifference(difference);
-      };
-    }
-    await runInSlices(checkOwners(records.map(([owner]) => owner)));
-  }
-}
-
-function* checkOwners(owners: Owner[]): Steps {
-  for (const owner of owners) yield void owner.checkBeforeInput?.();
 }
 
 function createOwnerIndex(owners: Owner[]): (key: OwnerKey) => Owner | undefined {

@@ -1,9 +1,9 @@
 /** Checks that a connection listener has given a moved connection the listeners that it had. */
 
 import type { EventEmitter } from "node:events";
-
+import { getWrapperKey } from "./captures.js";
 import { getFunctionKey } from "./function-key.js";
-import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
+import { OWNER, type Owned, type Owner } from "./owner.js";
 
 export type Listener = (...values: never[]) => unknown;
 
@@ -18,7 +18,10 @@ export interface ListenerSet {
   unwrapListener?(listener: Listener): unknown;
 }
 
-export type ListenerEntry = [event: string, key: number, isOnce: boolean];
+/** `wrapperKey` is defined if a listener has replaced another one with the same `key`. */
+type ListenerEntry = [event: string, key: number, isOnce: boolean, wrapperKey?: number];
+export type RegisteredListener = [event: string, listener: unknown, isOnce: boolean];
+export type SetupTimer = [key: number, durationMs: number, isRepeating: boolean];
 
 /** What the target must reproduce of a connection's setup. */
 export interface SetupRecord {
@@ -26,6 +29,9 @@ export interface SetupRecord {
   events?: string[];
   changes?: { setup: ListenerEntry[]; current: ListenerEntry[] };
   timerKeys?: number[];
+  /** Those of the application. */
+  timers?: SetupTimer[];
+  middlewareEvents?: string[];
 }
 
 const ADDING_METHODS = ["on", "addListener", "prependListener"];
@@ -41,11 +47,17 @@ export function observeListeners(
     const original = Reflect.get(prototype, name);
     Reflect.set(prototype, name, function (this: Owned, ...values: unknown[]) {
       const owner = this[OWNER];
-      if (owner && (isRemoval || owner.hasInput || owner !== getCurrentOwner())) {
-        owner.setupListeners ??= listEntries(owner);
-      }
-      if (owner?.work.isCopying) owner.connection.markDirty?.();
-      return original.apply(this, values);
+      if (!owner) return original.apply(this, values);
+      const isOfSetup = !isRemoval && owner.isInSetup;
+      if (!isOfSetup) owner.setupListeners ??= listListeners(owner);
+      if (owner.work.isCopying) owner.connection.markDirty?.();
+      if (!isOfSetup || !owner.setupListeners) return original.apply(this, values);
+      const previous = listListeners(owner);
+      const result = original.apply(this, values);
+      const isNew = (it: RegisteredListener) =>
+        !hasListener(previous, it) && !hasListener(owner.setupListeners ?? [], it);
+      owner.setupListeners.push(...listListeners(owner).filter(isNew));
+      return result;
     });
   };
   for (const name of [...ADDING_METHODS, ...addingMethods]) observeMethod(name, false);
@@ -58,11 +70,29 @@ export function listStringEvents(emitter: EventEmitter): string[] {
 
 export function describeSetup(owner: Owner): SetupRecord {
   const { setupListeners: setup, setupTimers } = owner;
-  const current = listEntries(owner);
+  const current = listListeners(owner);
+  const timers = setupTimers && [...setupTimers.values()].filter(([it]) => it.location && it.key);
   return {
-    ...(setup ? { changes: { setup, current } } : { events: current.map(([event]) => event) }),
+    ...(setup
+      ? { changes: describeChanges(setup, current) }
+      : { events: current.map(([event]) => event) }),
     timerKeys: setupTimers && [...setupTimers.keys()],
+    timers: timers?.map(([{ key, isRepeating }, durationMs]) => [key, durationMs, isRepeating]),
+    middlewareEvents: owner.middlewareEvents ?? owner.sourceSetup?.middlewareEvents,
   };
+}
+
+function describeChanges(setup: RegisteredListener[], current: RegisteredListener[]) {
+  const getName = ([event, listener]: RegisteredListener) => `${getFunctionKey(listener)} ${event}`;
+  const endedNames = setup.filter((it) => !hasListener(current, it)).map(getName);
+  const ambiguousNames = current.map(getName).filter((it) => endedNames.includes(it));
+  const describe = (it: RegisteredListener) =>
+    describeListener(it, ambiguousNames.includes(getName(it)));
+  return { setup: setup.map(describe), current: current.map(describe) };
+}
+
+function hasListener(listeners: RegisteredListener[], [event, listener]: RegisteredListener) {
+  return listeners.some((it) => it[0] === event && it[1] === listener);
 }
 
 /** Removes the listeners that the source had removed, such as those of `once`. */
@@ -75,12 +105,15 @@ export function removeEndedListeners(owner: Owner): void {
     const expected = changes.current.filter((entry) => entry[0] === event);
     const endedEntries = ended.filter((entry) => entry[0] === event);
     for (const listener of listenerSet.getListeners(event)) {
-      const entry = describeListener(listenerSet, event, listener);
+      const registered = readListener(listenerSet, event, listener);
+      const key = getFunctionKey(registered[1]);
+      const isAmbiguous = changes.setup.some((it) => it[0] === event && it[1] === key && it[3]);
+      const entry = describeListener(registered, isAmbiguous);
       if (takeEntry(expected, entry)) continue;
       // In a new revision the text differs, so the kind of registration decides.
       const hasKind = (entries: ListenerEntry[]) => entries.some((it) => it[2] === entry[2]);
       const isEnded =
-        endedEntries.some(([, key]) => key === entry[1]) ||
+        endedEntries.some((it) => it[1] === key && it[3] === entry[3]) ||
         (hasKind(endedEntries) && !hasKind(expected));
       if (isEnded) listenerSet.removeListener(event, listener);
     }
@@ -102,15 +135,19 @@ export function findMissingListener(owner: Owner, isNewRevision: boolean): strin
   if (missing.length === 0 || !isNewRevision) return missing[0];
   if (!listenerSet.listEvents().some(isInputEvent)) return missing.find(isInputEvent);
   const added = changes ? subtractEntries(changes.current, changes.setup) : [];
-  return missing.find((event) => added.some((entry) => entry[0] === event));
+  // A middleware does not run again, so the absence of its listeners is no choice of the revision.
+  const { middlewareEvents = ["use()"] } = owner.sourceSetup;
+  return missing.find(
+    (it) => middlewareEvents.includes(it) || added.some(([event]) => event === it),
+  );
 }
 
-function listEntries({ connection: { listenerSet } }: Owner): ListenerEntry[] {
+function listListeners({ connection: { listenerSet } }: Owner): RegisteredListener[] {
   if (!listenerSet) return [];
   return listenerSet
     .listEvents()
     .flatMap((event) =>
-      listenerSet.getListeners(event).map((it) => describeListener(listenerSet, event, it)),
+      listenerSet.getListeners(event).map((it) => readListener(listenerSet, event, it)),
     );
 }
 
@@ -130,8 +167,16 @@ export function listApplicationListeners(
   return wrappers.map((wrapper) => unwrapListener(listenerSet, wrapper));
 }
 
-function describeListener(set: ListenerSet, event: string, wrapper: Listener): ListenerEntry {
-  return [event, getFunctionKey(unwrapListener(set, wrapper)), "listener" in wrapper];
+function readListener(set: ListenerSet, event: string, wrapper: Listener): RegisteredListener {
+  return [event, unwrapListener(set, wrapper), "listener" in wrapper];
+}
+
+function describeListener(
+  [event, listener, isOnce]: RegisteredListener,
+  isAmbiguous: boolean,
+): ListenerEntry {
+  const key = getFunctionKey(listener);
+  return isAmbiguous ? [event, key, isOnce, getWrapperKey(listener)] : [event, key, isOnce];
 }
 
 function unwrapListener(set: ListenerSet, wrapper: Listener): unknown {
@@ -144,8 +189,8 @@ function subtractEntries(entries: ListenerEntry[], others: ListenerEntry[]): Lis
   return entries.filter((entry) => !takeEntry(remaining, entry));
 }
 
-function takeEntry(entries: ListenerEntry[], [event, key, isOnce]: ListenerEntry): boolean {
-  const index = entries.findIndex((it) => it[0] === event && it[1] === key && it[2] === isOnce);
+function takeEntry(entries: ListenerEntry[], entry: ListenerEntry): boolean {
+  const index = entries.findIndex((it) => it.every((field, index) => field === entry[index]));
   if (index >= 0) entries.splice(index, 1);
   return index >= 0;
 }

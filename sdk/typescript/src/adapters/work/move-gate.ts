@@ -3,16 +3,27 @@
 import { setImmediate } from "node:timers/promises";
 
 import { waitForBlockers } from "../../awaiting.js";
-import { BLOCKING_AGE_MS, FORCED_WAIT_MS, MoveRefusedError } from "../../holds.js";
+import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
 import type { MoveInfo } from "../../service.js";
 import { describeOperation, type Operation, type PendingWork } from "./pending-work.js";
 
+/** How long the pause of a forced move waits for work, unless a listener that does not block runs. */
+const FORCED_WAIT_MS = 300;
 /** How long a forced move waits for the close listeners of the connections that it has closed. */
 const CLOSE_LISTENER_TIMEOUT_MS = 100;
 
+/** How long after its start the pause waits for what only may be unfinished work. */
+const POSSIBLE_WORK_MS = 250;
+
 export class MoveGate {
   /** Defined during the pause. */
-  #pause?: { isForced: boolean; deadline: number; isExtended?: boolean };
+  #pause?: {
+    isForced: boolean;
+    startTime: number;
+    deadline: number;
+    isExtended?: boolean;
+    awaitsCut?: boolean;
+  };
 
   constructor(
     private readonly work: PendingWork,
@@ -47,7 +58,8 @@ export class MoveGate {
           (it) => it.kind !== "permanent" && it.startTime > startTime - BLOCKING_AGE_MS,
         ) ||
         timers.some(({ timer }) => !timer._destroyed) ||
-        work.listPromiseOwners(startTime).size > 0;
+        work.listPromiseOwners(startTime).size > 0 ||
+        work.hasPossibleWork(performance.now() - BLOCKING_AGE_MS, startTime);
       return isWaiting || undefined;
     };
     await waitForBlockers(findWork, BLOCKING_AGE_MS, signal);
@@ -55,9 +67,35 @@ export class MoveGate {
     if (cause && !isForced) throw new MoveRefusedError(cause);
   }
 
-  startPause({ isForced }: MoveInfo): void {
+  /** Returns whether a listener has yet to finish. */
+  hasRunningWork(): boolean {
+    const { work } = this;
+    return (
+      work.listOperations().some((it) => it.kind === "task" || it.kind === "setup") ||
+      work.listPromiseOwners().size > 0 ||
+      work.listExpiringTimers(BLOCKING_AGE_MS).length > 0
+    );
+  }
+
+  /** Returns whether a client's listener runs. It may await a message of a subscription. */
+  isBusyBeforeCut(): boolean {
+    const { work } = this;
+    const pause = this.#pause;
+    if (!pause) return false;
+    const owners = [
+      ...work.listOperations().map(({ owner }) => owner),
+      ...work.listPromiseOwners(),
+    ];
+    pause.awaitsCut = false;
+    const isBusy = owners.some((it) => it !== work.serviceOwner) && this.isBusy(false);
+    pause.awaitsCut = !isBusy;
+    return isBusy;
+  }
+
+  startPause({ isForced }: Pick<MoveInfo, "isForced">): void {
     const timeoutMs = Math.min(this.timeoutMs, isForced ? FORCED_WAIT_MS : Infinity);
-    this.#pause = { isForced, deadline: performance.now() + timeoutMs };
+    const startTime = performance.now();
+    this.#pause = { isForced, startTime, deadline: startTime + timeoutMs };
   }
 
   endPause(): void {
@@ -70,16 +108,17 @@ export class MoveGate {
    */
   isBusy(hasRecentRequest: boolean): boolean {
     const { work } = this;
+    // The handlers of the messages just before the cut get the whole timeout.
+    if (this.#pause?.awaitsCut && performance.now() < this.#pause.deadline)
+      this.startPause(this.#pause);
     const pause = this.#pause;
+    // The test kit asks so about the instance that never moves.
+    if (!pause) return this.hasRunningWork();
     const operations = work.listOperations();
-    if (!pause) {
-      // The test kit asks so about the instance that never moves.
-      return (
-        operations.some((it) => it.kind === "task" || it.kind === "setup") ||
-        work.listPromiseOwners().size > 0 ||
-        work.listExpiringTimers(BLOCKING_AGE_MS).length > 0
-      );
-    }
+    const isYoungTask = (it: Operation) =>
+      it.kind === "task" && it.startTime > pause.startTime - this.timeoutMs;
+    if (!pause.isExtended && operations.some(isYoungTask))
+      pause.deadline = pause.startTime + this.timeoutMs;
     const remainingMs = pause.deadline - performance.now();
     const blockers =
       remainingMs > 0
@@ -96,8 +135,10 @@ export class MoveGate {
     }
     if (remainingMs <= 0) return false;
     // A listener may await a tick, such as one that writes a batch.
-    if (hasRecentRequest || operations.length > 0) return true;
+    if (operations.some(({ owner }) => !owner.isRestartable)) return true;
     work.suspendIntervals();
+    if (hasRecentRequest || operations.length > 0) return true;
+    if (work.hasPossibleWork(performance.now() - POSSIBLE_WORK_MS)) return true;
     return work.listPromiseOwners().size > 0 || work.listExpiringTimers(remainingMs).length > 0;
   }
 }

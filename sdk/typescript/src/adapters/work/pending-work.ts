@@ -13,12 +13,14 @@ import { NATIVE_KEY } from "./function-key.js";
 import { listPendingIo } from "./io.js";
 import type { Listener } from "./listeners.js";
 import { OWNER, Owner } from "./owner.js";
-import { createQueryMatcher } from "./queries.js";
+import { createQueryMatcher, hasUnansweredWrite } from "./queries.js";
 import { listPendingTimers, observeResources, pendingPromises } from "./resources.js";
 import { getLoopTime, SERVICE_KEY, type TrackedTimer } from "./timers.js";
 
 /** An application that has not called a callback within this time is assumed never to call it. */
 const ABANDONED_CALLBACK_MS = 60_000;
+/** The I/O that a request starts within this time of its wake is not a part of its next wait. */
+const WAKE_DURATION_MS = 1000;
 
 /**
  * - "task" ends by itself, and "setup" is the task of a connection listener.
@@ -49,6 +51,10 @@ export class PendingWork {
   readonly backgroundOwner = this.#createOwner("background");
   /** On a target until its activation, takes a listener's error instead of closing its connection. */
   handleRecoveryError?: (owner: Owner, error: unknown) => void;
+  /** Defined on a target until it has matched its timers. */
+  handleTimerStart?: (timer: TrackedTimer) => void;
+  /** The `id` of each timer that a connection's setup has started, in any holder. */
+  readonly setupTimerIds = new Set<number>();
   /** Oldest first. */
   #operations = new Set<Operation>();
   /** Whether some of the application's promises stay pending, as the loser of a race does. */
@@ -90,7 +96,7 @@ export class PendingWork {
     kind: OperationKind = "task",
   ): void {
     try {
-      const result = owner.callFunction(listener, self, values);
+      const result = owner.callFunction(listener, self, values, kind === "setup");
       if (!isPending(result)) return;
       const description = `a listener of ${JSON.stringify(String(name).slice(0, 64))}`;
       const endOperation = this.startOperation(owner, description, kind);
@@ -152,8 +158,28 @@ export class PendingWork {
         owner.connectionOperations?.delete(operation);
         return false;
       }
-      return !isLoop && !owner.isRestartable;
+      const followsWake =
+        startTime >= owner.wakeTime && startTime < owner.wakeTime + WAKE_DURATION_MS;
+      return !isLoop && (!owner.isRestartable || followsWake);
     });
+  }
+
+  /**
+   * Returns whether something that has started between two times may be unfinished work. A query
+   * with only a callback resembles a write that gets no answer, and a promise that a loop's body has
+   * left resembles one that waits for the next message. So a move waits for these, but never fails.
+   */
+  hasPossibleWork(startTime: number, endTime = Infinity): boolean {
+    const isIncluded = (owner: Owner) => owner.work === this && owner !== this.backgroundOwner;
+    for (const [id, { owner, startTime: time }] of pendingPromises) {
+      if (time > endTime) break;
+      const isOfBody =
+        owner.inputPromiseId &&
+        id !== owner.inputPromiseId &&
+        id > (owner.firstInputPromiseId ?? 0);
+      if (isOfBody && time > startTime && isIncluded(owner)) return true;
+    }
+    return hasUnansweredWrite((it) => isIncluded(it) && !it.isRestartable, startTime, endTime);
   }
 
   /** Returns whether a move would wait for work of `owner`, such as a streamed answer. */
@@ -229,9 +255,9 @@ export class PendingWork {
     const now = getLoopTime();
     return this.listTimers().filter((tracked) => {
       if (!tracked.isRequired || tracked.isRepeating) return false;
-      const { key, owner, timer } = tracked;
+      const { id, owner, timer } = tracked;
       // Of many long timers from connection listeners, one is always about to fire.
-      const isOfSetup = key !== NATIVE_KEY && owner?.setupTimers?.has(key);
+      const isOfSetup = id !== NATIVE_KEY && !owner?.isClosed && owner?.setupTimers?.has(id);
       return (isOfSetup ? timer._idleTimeout : tracked.getRemainingMs(now)) <= delayMs;
     });
   }

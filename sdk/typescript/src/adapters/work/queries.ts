@@ -26,6 +26,19 @@ export function trackWrite(socket: Socket): void {
   writes.set(socket, { owner, time: performance.now(), bytesRead });
 }
 
+/** Returns whether a write of an owner that `isIncluded`, between two times, has had no answer. */
+export function hasUnansweredWrite(
+  isIncluded: (owner: Owner) => boolean,
+  startTime: number,
+  endTime: number,
+): boolean {
+  for (const [socket, { owner, time, bytesRead }] of writes) {
+    const isUnanswered = !socket.destroyed && socket.bytesRead === bytesRead;
+    if (isUnanswered && time > startTime && time <= endTime && isIncluded(owner)) return true;
+  }
+  return false;
+}
+
 /** Returns a predicate for whether the promise that `owner` created at `time` awaits an answer. */
 export function createQueryMatcher(): (owner: Owner, time: number) => boolean {
   const writeTimes = new Map<Owner, number[]>();

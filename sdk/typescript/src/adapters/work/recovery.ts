@@ -6,12 +6,15 @@ import { readFileSync, realpathSync } from "node:fs";
 import { waitForBlockers } from "../../awaiting.js";
 import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
 import type { Difference } from "../variables/comparer.js";
+import { findRestartedLoop, type LoopRecord } from "../variables/loop-variables.js";
 import type { VariableCheck, VariablesRecord } from "../variables/variable-check.js";
-import { hashText } from "./function-key.js";
+import { canContinueCaller } from "./captures.js";
+import { hashText, NATIVE_KEY } from "./function-key.js";
 import { findMissingListener, removeEndedListeners, type SetupRecord } from "./listeners.js";
 import type { Connection, Owner } from "./owner.js";
 import type { PendingWork } from "./pending-work.js";
-import { restoreTimers, type TimerRecord } from "./timers.js";
+import { type TimerHistory, TimerMatcher } from "./timer-matching.js";
+import { resumeTimers, type TimerRecord, type TrackedTimer } from "./timers.js";
 
 /** Differs between two processes only if their programs do. */
 export const PROGRAM_KEY = hashProgram();
@@ -20,6 +23,9 @@ export interface RecoveryRecord {
   programKey?: number;
   isForced?: boolean;
   timers?: TimerRecord[];
+  timerHistory?: TimerHistory;
+  /** By the key of the connection. */
+  loops?: Map<Connection["key"], LoopRecord>;
   variables?: VariablesRecord;
   /** Why a forced move has omitted values of the application's state. */
   omissions?: string[];
@@ -63,6 +69,11 @@ export class Recovery {
   #isNewRevision: boolean;
   #isVerified = false;
   #differences: Difference[] = [];
+  #checks: (() => void)[] = [];
+  /** The timers that wait for their comparison with those of the source. */
+  #suspendedTimers: TrackedTimer[] = [];
+  /** By `id`, whether a connection listener may be waiting for a timer. */
+  #awaitedTimerIds = new Map<number, boolean>();
 
   constructor(
     private readonly work: PendingWork,
@@ -70,6 +81,19 @@ export class Recovery {
     private readonly variableCheck?: VariableCheck,
   ) {
     this.#isNewRevision = record.programKey !== PROGRAM_KEY;
+    for (const id of record.timerHistory?.setupIds ?? []) work.setupTimerIds.add(id);
+    // A timer is not scheduled yet while its hook runs.
+    work.handleTimerStart = (timer) => queueMicrotask(() => this.#suspendTimer(timer));
+  }
+
+  /** `check` runs after the restore hook and the connection listeners. */
+  addCheck(check: () => void): void {
+    this.#checks.push(check);
+  }
+
+  /** Records a `cause` that refuses the move, or else closes `connections`. */
+  addSharedFailure(connections: Connection[], cause: string): void {
+    for (const connection of [undefined, ...connections]) this.#failures.push([connection, cause]);
   }
 
   addConnection(owner: Owner): void {
@@ -92,32 +116,41 @@ export class Recovery {
   }
 
   /** Closes the connections that are not exact. Close listeners must not run before the activation. */
-  async finishRecovery(): Promise<void> {
+  async finishRecovery(lossCauses: string[]): Promise<void> {
     if (!this.#isVerified) {
+      this.work.handleTimerStart = undefined;
+      resumeTimers(this.#suspendedTimers);
       // Input must wait for the listeners, which may not have subscribed to it yet.
       await this.#waitForListeners(RECOVERY_TIMEOUT_MS);
       this.#verifyConnections();
     }
     this.work.handleRecoveryError = undefined;
+    // No listener may run before this, because it could change a variable.
+    for (const [owner, cause] of this.variableCheck?.findRemainingDifferences() ?? [])
+      this.#failures.push([owner?.connection, cause]);
     for (const [connection, cause] of this.#failures) reportLoss(connection, cause);
-    const { variables } = this.record;
+    const { notices = [] } = this.record.variables ?? {};
     const lostVariables = this.#differences.filter(([, , affectsAll]) => affectsAll);
-    const omissions = [...(this.record.omissions ?? []), ...lostVariables.map(([, it]) => it)];
-    if (variables) this.#finishVariableCheck(variables);
+    const omissions = [
+      ...(this.record.omissions ?? []),
+      ...lostVariables.map(([, it]) => it),
+      ...lossCauses,
+    ];
+    if (notices.length > 0) console.warn(`a move ${notices.join(", ")}`);
     if (omissions.length === 0) return;
     console.warn(`a forced move loses state and closes all connections: ${omissions.join("; ")}`);
     for (const { connection } of this.#owners) connection.interrupt();
   }
 
-  #finishVariableCheck(record: VariablesRecord): void {
-    if (record.notices.length > 0) console.warn(`a move ${record.notices.join(", ")}`);
-    const handleDifference = ([owner, cause]: Difference) => {
-      if (owner) owner.hasLostState = true;
-      reportLoss(owner?.connection, cause);
-    };
-    this.variableCheck
-      ?.checkRemainingConnections(record, this.#owners, handleDifference)
-      .catch((error) => console.error("the check of variables failed:", error));
+  #suspendTimer(tracked: TrackedTimer): void {
+    const { id, timer, callback, location } = tracked;
+    if (!this.work.handleTimerStart || timer._destroyed || !location || id === NATIVE_KEY) return;
+    const isAwaited =
+      this.#awaitedTimerIds.get(id) ?? canContinueCaller(callback, timer._timerArgs);
+    this.#awaitedTimerIds.set(id, isAwaited);
+    if (isAwaited) return;
+    tracked.suspendTimer(timer._idleTimeout);
+    this.#suspendedTimers.push(tracked);
   }
 
   /** Returns whether all connection listeners have finished within `timeoutMs`. */
@@ -149,6 +182,8 @@ export class Recovery {
     for (let index = 0; index < this.#owners.length; index++) {
       const owner = this.#owners[index];
       if (owner.sourceSetup?.changes) removeEndedListeners(owner);
+      const loop = findRestartedLoop(owner, this.record.loops?.get(owner.connection.key));
+      if (loop) this.addFailure(owner.connection, loop);
       const event = findMissingListener(owner, this.#isNewRevision);
       if (event === undefined) continue;
       this.addFailure(
@@ -157,6 +192,7 @@ export class Recovery {
       );
     }
     this.#verifyTimers();
+    for (const check of this.#checks) check();
     for (const [owner, cause] of this.#differences) this.#failures.push([owner?.connection, cause]);
   }
 
@@ -167,11 +203,15 @@ export class Recovery {
   }
 
   #verifyTimers(): void {
-    const missingTimers = restoreTimers(
-      this.record.timers ?? [],
-      this.work.listTimers(),
-      ({ owner, key }) => Boolean(owner?.sourceSetup?.timerKeys?.includes(key)),
-    );
+    const { timers = [], timerHistory, variables } = this.record;
+    this.work.handleTimerStart = undefined;
+    const isEdited = this.#isNewRevision || variables?.sourceKey !== this.variableCheck?.sourceKey;
+    const matcher = new TimerMatcher(timers, this.work.listTimers(), timerHistory, isEdited);
+    const missingTimers = matcher.restoreTimers();
+    for (const location of new Set(matcher.ambiguousRecords.map((it) => it[3]))) {
+      const cause = `the timers from ${location} differ only in their deadlines; start each with its remaining delay, or use the option timers`;
+      this.#failures.push([undefined, cause]);
+    }
     if (missingTimers.length === 0) return;
     const connections = new Map<unknown, Connection>(
       this.#owners.map(({ connection }) => [connection.key, connection]),

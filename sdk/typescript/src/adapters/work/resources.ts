@@ -1,6 +1,6 @@
 /** Observes the timers and promises that listeners start and do not return. */
 
-import { createHook, executionAsyncResource } from "node:async_hooks";
+import { createHook, executionAsyncId, executionAsyncResource } from "node:async_hooks";
 
 import { getFileOrigin } from "../origin.js";
 import { getSource } from "../variables/inspector.js";
@@ -9,9 +9,17 @@ import { observeFeedListeners } from "./feed-listeners.js";
 import { countRequest, observeReads } from "./feed-sockets.js";
 import { getFunctionKey, NATIVE_KEY } from "./function-key.js";
 import { finishIo, trackIo } from "./io.js";
-import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
+import {
+  descendsFromSetup,
+  getCurrentOwner,
+  IS_OF_SETUP,
+  OWNER,
+  type Owned,
+  type Owner,
+} from "./owner.js";
 import { observeWrites, trackWrite } from "./queries.js";
 import { inspectCommand } from "./subscribers.js";
+import { extendLineage, inheritLineage } from "./timer-lineage.js";
 import { type InternalTimeout, TrackedTimer } from "./timers.js";
 
 const TIMER_INTERNALS = /^node:(internal\/)?(async_hooks|timers)/;
@@ -23,6 +31,8 @@ const MAX_TIMER_FRAME_COUNT = 32;
 /** A package may have a callback with the same shorter text. */
 const MIN_DISTINCT_SOURCE_LENGTH = 40;
 const MIN_PURGE_COUNT = 1024;
+/** A woken request's timer that ends later than this after the wake belongs to its next wait. */
+const MAX_WOKEN_TIMER_MS = 400;
 
 /** By asynchronous id, oldest first. */
 export const pendingPromises = new Map<number, { owner: Owner; startTime: number }>();
@@ -65,36 +75,62 @@ export function listPendingTimers(): Iterable<TrackedTimer> {
 
 function handleResource(id: number, type: string, _: number, resource: Owned): void {
   const owner = getCurrentOwner();
+  if (isBackground(owner)) inheritLineage(resource, type);
   if (type === "Timeout") trackTimer(resource as InternalTimeout, owner);
   if (!owner) return;
   resource[OWNER] = owner;
   if (owner === owner.work.backgroundOwner) return;
+  if (type !== "Timeout" && descendsFromSetup()) resource[IS_OF_SETUP] = true;
   if (type !== "PROMISE") return void trackIo(id, type, resource, owner, isCalledByApplication);
+  if (owner.inputPromiseId && owner.inputTaskId === executionAsyncId()) return;
   pendingPromises.set(id, { owner, startTime: performance.now() });
-  if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput(owner)) {
+  if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput(owner, id)) {
     owner.inputPromiseId = id;
+    owner.firstInputPromiseId ??= id;
+    owner.inputTaskId = executionAsyncId();
     owner.endLoopIteration?.();
   }
+}
+
+function isBackground(owner?: Owner): boolean {
+  return !owner || owner === owner.work.backgroundOwner;
 }
 
 function handleResolution(id: number): void {
   const owner = pendingPromises.get(id)?.owner;
   if (!owner) return;
   pendingPromises.delete(id);
+  if (owner.isRestartable && (getCurrentOwner() ?? findTimerOwner(owner)) !== owner)
+    owner.wakeTime = performance.now();
   if (owner.inputPromiseId !== id) return;
   owner.inputPromiseId = 0;
   if (owner.hasIterator && !owner.isClosed)
     owner.endLoopIteration = owner.work.startOperation(owner, "a loop's body");
 }
 
-/** Returns whether the promise that is being created is that of an iterator's `next`. */
-function isAwaitingInput(owner: Owner): boolean {
+/** Without an owner, the running code is a module's timer, or else the answer to a query of `owner`. */
+function findTimerOwner(owner: Owner): Owner {
+  return timers.has(executionAsyncResource() as InternalTimeout)
+    ? owner.work.backgroundOwner
+    : owner;
+}
+
+/** Returns whether the promise `id`, which is being created, is that of an iterator's `next`. */
+function isAwaitingInput(owner: Owner, id: number): boolean {
   const callers = listCallers(handleResource, PROMISE_INTERNALS);
   const isNext =
     ITERATOR_MODULES.includes(callers[0]?.getFileName() ?? "") &&
     /^(next|createAsyncIterator)$/.test(callers[0].getFunctionName() ?? "");
-  if (isNext) owner.loopSite ??= callers.find(isInApplication);
-  return isNext;
+  if (!isNext) return false;
+  // A stream's iterator is a generator, whose `next` has just created a promise of its own.
+  if (callers[0].getFunctionName() !== "next" && pendingPromises.get(id - 1)?.owner === owner)
+    pendingPromises.delete(id - 1);
+  const frames = callers.filter((it) => isInApplication(it) && (!it.isAsync() || !owner.firstWait));
+  if (frames.length > 0) {
+    owner.firstWait ??= frames;
+    owner.latestWait = frames;
+  }
+  return true;
 }
 
 function isCalledByApplication(): boolean {
@@ -112,8 +148,18 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   if (!tracked) return;
   timers.set(timer, tracked);
   if (timers.size > nextPurgeCount) listPendingTimers();
-  if (!owner || owner.hasInput || owner.setupTimers?.has(key)) return;
-  owner.setupTimers = (owner.setupTimers ?? new Map()).set(key, timer);
+  const { id } = tracked;
+  if (!owner || isBackground(owner)) {
+    tracked.lineage = extendLineage(timer, id || tracked.location, timer._repeat !== null);
+    return;
+  }
+  tracked.followsWake =
+    performance.now() + timer._idleTimeout < owner.wakeTime + MAX_WOKEN_TIMER_MS;
+  tracked.isOfSetup = owner.isInSetup;
+  owner.work.handleTimerStart?.(tracked);
+  if (!tracked.isOfSetup || owner.setupTimers?.has(id)) return;
+  owner.setupTimers = (owner.setupTimers ?? new Map()).set(id, [tracked, timer._idleTimeout]);
+  if (tracked.location) owner.work.setupTimerIds.add(id);
   owner.connection.markDirty?.();
 }
 

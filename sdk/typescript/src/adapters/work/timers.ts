@@ -3,10 +3,14 @@
  * must start the same timer again. That one then gets the remaining delay of the source's.
  */
 
-import { NATIVE_KEY } from "./function-key.js";
+import type { Steps } from "../variables/steps.js";
+import { describeSubjects, type Subject } from "./captures.js";
+import { hashText, NATIVE_KEY } from "./function-key.js";
 import type { Connection, Owned, Owner } from "./owner.js";
+import type { Lineage } from "./timer-lineage.js";
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
+const SUBJECTS_PER_STEP = 16;
 /** The key of the owner of what no client has caused, such as the restore hook. */
 export const SERVICE_KEY = "service";
 
@@ -26,9 +30,21 @@ export type TimerRecord = [
   remainingMs: number,
   location: string,
   durationMs: number,
+  details?: Pick<TrackedTimer, "id" | "isOfSetup" | "isRepeating" | "subject">,
 ];
 
 export class TrackedTimer {
+  /** Like `key`, but a bound function has the hash of its name. */
+  readonly id: number;
+  /** `clearTimeout` removes it from `timer`. */
+  readonly callback: unknown;
+  /** Whether the setup of its owner has started it. */
+  isOfSetup = false;
+  /** Whether its request was woken from a wait, so that it is no longer safe to repeat. */
+  followsWake = false;
+  /** Defined if no listener has started it. */
+  lineage?: Lineage;
+  subject?: Subject;
   /** The remaining delay of a suspended timer. */
   suspendedDelayMs?: number;
   /** For a package's timer, its `location` if it turns out to call the application. */
@@ -44,20 +60,27 @@ export class TrackedTimer {
     /** Whether it is an interval, or was started by its own callback. */
     readonly isRepeating: boolean,
     readonly owner?: Owner,
-  ) {}
+  ) {
+    const { name } = timer._onTimeout;
+    this.callback = timer._onTimeout;
+    this.id = key === NATIVE_KEY && name.startsWith("bound ") ? hashText(name) : key;
+  }
 
   /** A package's timer is mostly housekeeping. A promise's timer with `unref` is mostly a timeout. */
   get isRequired(): boolean {
     const { owner, location, timer } = this;
-    if (!owner || owner === owner.work.backgroundOwner || owner.isRestartable) return false;
-    return location !== "" && (timer.hasRef() || this.key !== NATIVE_KEY);
+    if (this.lineage && !this.lineage.isStartedByTick) return false;
+    if (owner?.isRestartable && !this.followsWake) return false;
+    return location !== "" && (timer.hasRef() || this.id !== NATIVE_KEY);
   }
 
   getRemainingMs(now: number): number {
     const { _idleStart, _idleTimeout } = this.timer;
     const delayMs =
       this.#override?.startTime === _idleStart ? this.#override.delayMs : _idleTimeout;
-    return this.suspendedDelayMs ?? Math.max(1, _idleStart + delayMs - now);
+    const remainingMs = _idleStart + delayMs - now;
+    // Overdue timers get fractions of a millisecond, in the order of their deadlines.
+    return this.suspendedDelayMs ?? (remainingMs >= 1 ? remainingMs : 1 / (2 - remainingMs));
   }
 
   suspendTimer(remainingMs: number): void {
@@ -66,7 +89,7 @@ export class TrackedTimer {
   }
 
   resumeTimer(): void {
-    if (this.suspendedDelayMs !== undefined) this.#setDelay(this.suspendedDelayMs);
+    if (this.suspendedDelayMs !== undefined) this.#setDelay(Math.max(1, this.suspendedDelayMs));
     this.suspendedDelayMs = undefined;
   }
 
@@ -88,10 +111,33 @@ export function getLoopTime(): number {
   return timer._idleStart;
 }
 
+/** Resumes `timers` in the order of their deadlines, which is also that in which overdue ones fire. */
+export function resumeTimers(timers: TrackedTimer[]): void {
+  const getDelayMs = (timer: TrackedTimer) => timer.suspendedDelayMs ?? 0;
+  for (const timer of timers.sort((left, right) => getDelayMs(left) - getDelayMs(right)))
+    timer.resumeTimer();
+}
+
+/** Sets the `subject` of the application's timers among `timers`. */
+export function readSubjects(timers: TrackedTimer[]): void {
+  const unread = timers.filter((it) => !it.subject && it.location && it.id !== NATIVE_KEY);
+  const subjects = describeSubjects(unread.map((it) => [it.callback, it.timer._timerArgs]));
+  for (const [index, timer] of unread.entries()) timer.subject = subjects[index];
+}
+
+/** Reads the subjects ahead of the pause. */
+export function* scanSubjects(timers: TrackedTimer[]): Steps {
+  for (const timer of timers) timer.subject = undefined;
+  for (let index = 0; index < timers.length; index += SUBJECTS_PER_STEP)
+    yield void readSubjects(timers.slice(index, index + SUBJECTS_PER_STEP));
+}
+
 /** Suspends `timers`, so that none fires in two processes or counts the pause, and describes them. */
 export function snapshotTimers(timers: TrackedTimer[]): TimerRecord[] {
   const now = getLoopTime();
+  readSubjects(timers);
   return timers.map((tracked) => {
+    const { id, isOfSetup, isRepeating, subject } = tracked;
     const remainingMs = tracked.getRemainingMs(now);
     if (tracked.location || tracked.isRepeating) tracked.suspendTimer(remainingMs);
     const location = tracked.isRequired ? tracked.location : "";
@@ -101,59 +147,7 @@ export function snapshotTimers(timers: TrackedTimer[]): TimerRecord[] {
       remainingMs,
       location,
       tracked.timer._idleTimeout,
+      { id, isOfSetup, isRepeating, subject },
     ];
   });
-}
-
-/**
- * Suspends each of `timers` with the delay of its record, and clears those that `hasEnded` on the
- * source. Returns the required records that have no timer.
- */
-export function restoreTimers(
-  records: TimerRecord[],
-  timers: TrackedTimer[],
-  hasEnded: (timer: TrackedTimer) => boolean,
-): TimerRecord[] {
-  const unmatchedTimers = new Set(timers);
-  let unmatchedRecords = records;
-  const matchTimers = (
-    getName: (ownerKey: unknown, key: number, durationMs: number) => unknown,
-  ) => {
-    if (unmatchedRecords.length === 0) return;
-    const candidates = new Map<unknown, TrackedTimer[]>();
-    for (const timer of [...unmatchedTimers].reverse()) {
-      const name = getName(timer.owner?.connection.key, timer.key, timer.timer._idleTimeout);
-      if (!candidates.get(name)?.push(timer)) candidates.set(name, [timer]);
-    }
-    candidates.delete(undefined);
-    unmatchedRecords = unmatchedRecords.filter(([ownerKey, key, remainingMs, , durationMs]) => {
-      const timer = candidates.get(getName(ownerKey, key, durationMs))?.pop();
-      timer?.suspendTimer(remainingMs);
-      return !(timer && unmatchedTimers.delete(timer));
-    });
-  };
-  // Several timers may have one text, as all those that resolve a promise do.
-  matchTimers((ownerKey, key, durationMs) => `${ownerKey} ${key} ${durationMs}`);
-  matchTimers((ownerKey, key) => (key === NATIVE_KEY ? undefined : `${ownerKey} ${key}`));
-  // A room's timer belongs to whichever connection came first, or to the restore hook.
-  matchTimers((_, key) => (key === NATIVE_KEY ? undefined : key));
-  for (const timer of unmatchedTimers) {
-    if (timer.key === NATIVE_KEY || !hasEnded(timer)) continue;
-    clearTimeout(timer.timer);
-    unmatchedTimers.delete(timer);
-  }
-  // The callback of a new revision has another text. Without evidence, the delay stays its own.
-  const spareCounts = new Map<unknown, number>();
-  for (const { owner, isRequired } of unmatchedTimers) {
-    const ownerKey = owner?.connection.key;
-    if (isRequired) spareCounts.set(ownerKey, (spareCounts.get(ownerKey) ?? 0) + 1);
-  }
-  const takeSpare = (ownerKey: unknown) => {
-    const count = spareCounts.get(ownerKey) ?? 0;
-    spareCounts.set(ownerKey, count - 1);
-    return count > 0;
-  };
-  return unmatchedRecords.filter(
-    ([ownerKey, , , location]) => location && !takeSpare(ownerKey) && !takeSpare(SERVICE_KEY),
-  );
 }

@@ -45,8 +45,11 @@ export function createWebSocketService(
 }
 
 /** Returns whether a socket or its request was opened in an earlier process, and has moved here. */
-export function isRecovered(socketOrRequest: WebSocket | IncomingMessage): boolean {
-  return Reflect.get(socketOrRequest, "recovered") === true;
+export function isRecovered(
+  socketOrRequest: WebSocket | IncomingMessage | { raw: IncomingMessage },
+): boolean {
+  const { recovered, raw } = socketOrRequest as { recovered?: true; raw?: { recovered?: true } };
+  return (recovered ?? raw?.recovered) === true;
 }
 
 function nameServers(servers: WebSocketServers): Map<WebSocketServer, string | undefined> {

@@ -5,14 +5,14 @@ import type { IncomingMessage, Server } from "node:http";
 
 import type { WebSocket, WebSocketServer } from "ws";
 
+import { runInNewScope } from "../../async-scope.js";
 import type { Context } from "../../context.js";
 import type { CloseReason, HttpRequest } from "../../service.js";
 import { type AdapterOptions, AdapterService } from "../adapter-service.js";
-import { HttpConnection } from "../http-connection.js";
+import { HttpConnection, type RequestRecord } from "../http-connection.js";
 import { emitRequest } from "../http-requests.js";
-import type { RequestProperties } from "../request-properties.js";
 import type { SendWindow } from "../send-window.js";
-import { collectProperties } from "../serialization.js";
+import { collectProperties } from "../value-graph.js";
 import { describeSetup, type SetupRecord } from "../work/listeners.js";
 import { OWNER, type Owner } from "../work/owner.js";
 import { prepareRecovery, type Recovery } from "../work/recovery.js";
@@ -28,7 +28,7 @@ interface SocketPart {
   /** Release 0.2.0 sends this instead. */
   serverIndex?: number;
   request: HttpRequest;
-  fields: Pick<MovableWebSocket, "_protocol" | "_readyState" | "_paused">;
+  fields: Pick<MovableWebSocket, "_protocol" | "_readyState" | "_paused" | "_sentClose">;
   setup?: SetupRecord;
 }
 
@@ -36,7 +36,9 @@ interface SocketPart {
 interface SocketProperties {
   streams: number[];
   properties: (object | undefined)[];
-  requests?: (RequestProperties | undefined)[];
+  requests?: (RequestRecord | undefined)[];
+  /** By stream, each `binaryType` other than the default. */
+  binaryTypes?: Map<number, string>;
 }
 
 interface Entry {
@@ -95,11 +97,11 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     const entry = this.#entries.get(stream);
     if (!entry) return;
     const { socket, server, needsReplay } = entry;
-    const { _connection, _protocol, _readyState, _paused } = socket;
+    const { _connection, _protocol, _readyState, _paused, _sentClose } = socket;
     return JSON.stringify({
       serverName: needsReplay || !server ? undefined : this.serverNames.get(server),
       request: _connection.request,
-      fields: { _protocol, _readyState, _paused },
+      fields: { _protocol, _readyState, _paused, _sentClose },
       setup: describeSetup(socket[OWNER]),
     } satisfies SocketPart);
   }
@@ -140,11 +142,16 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       streams: [...this.#entries.keys()],
       properties: sockets.map((socket) => collectProperties(socket, this.#frameworkKeys)),
       requests: sockets.map((socket) => socket._connection.snapshotProperties()),
+      binaryTypes: new Map(
+        sockets
+          .filter(({ binaryType }) => binaryType !== "nodebuffer")
+          .map(({ _connection, binaryType }) => [_connection.stream, binaryType]),
+      ),
     };
   }
 
   protected restoreConnections(
-    { streams, properties, requests }: SocketProperties,
+    { streams, properties, requests, binaryTypes }: SocketProperties,
     recovery: Recovery,
   ) {
     // Parts arrive in any order, and `clients` must keep that of the source.
@@ -156,19 +163,22 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       const { socket, server } = entry;
       this.#entries.set(stream, entry);
       Object.assign(socket, properties[index]);
+      socket.binaryType = binaryTypes?.get(stream) ?? socket.binaryType;
       if (requests?.[index] && socket._connection.restoreProperties(requests[index]))
         entry.needsReplay = true;
       recovery.addConnection(socket[OWNER]);
       (server ?? this.#getOnlyServer())?.clients?.add(socket as unknown as WebSocket);
     });
     return () => {
-      for (const entry of [...this.#entries.values()]) this.#recoverSocket(entry, recovery);
+      for (const entry of [...this.#entries.values()])
+        runInNewScope(() => this.#recoverSocket(entry, recovery));
     };
   }
 
   #recoverSocket({ socket, server, needsReplay }: Entry, recovery: Recovery): void {
     const { _connection: connection, [OWNER]: owner } = socket;
     if (server && !needsReplay) {
+      connection.restoreHead();
       this.work.emitEvent(server, "connection", [socket, connection.message], owner, "setup");
       return;
     }

@@ -5,6 +5,7 @@ import { createRequire } from "node:module";
 
 import { WebSocket } from "ws";
 
+import { runInNewScope } from "../../async-scope.js";
 import type { CloseReason } from "../../service.js";
 import { checkCloseCode, normalizePayload } from "../../values.js";
 import type { HttpConnection } from "../http-connection.js";
@@ -56,6 +57,10 @@ export class MovableWebSocket extends BaseWebSocket {
   /** The message so far of `send` with `fin: false`. */
   #fragments?: { chunks: Buffer[]; isBinary: boolean; endOperation(): void };
   #endPause?: () => void;
+  /** The status of `close`, which a client repeats in its own Close frame. */
+  _sentClose?: { code: number; reason: string };
+  /** Defined while a `Blob` is read: the calls that must follow its message. */
+  #queuedCalls?: (() => void)[];
   readonly #output: Output;
   _options: { maxPayload?: number; autoPong?: boolean };
   readonly #handleClosed: (stream: number) => void;
@@ -95,6 +100,28 @@ export class MovableWebSocket extends BaseWebSocket {
     const callback = typeof options === "function" ? options : done;
     if (!this.#checkOpen(callback)) return;
     attributeOutput();
+    this.#sendInOrder(data, (it) => this.#sendMessage(it, options, callback));
+  }
+
+  /** Calls `send` with `data`, or with the bytes of a `Blob`, after all earlier output. */
+  #sendInOrder(data: unknown, send: (data: unknown) => void): void {
+    if (this.#queuedCalls) this.#queuedCalls.push(() => this.#sendInOrder(data, send));
+    else if (!(data instanceof Blob)) send(data);
+    else {
+      const calls: (() => void)[] = [];
+      this.#queuedCalls = calls;
+      const sendBlob = async () => {
+        const bytes = Buffer.from(await data.arrayBuffer());
+        this.#queuedCalls = undefined;
+        send(bytes);
+        for (const call of calls) call();
+      };
+      this[OWNER].work.callListener(sendBlob, undefined, "send", [], this[OWNER]);
+    }
+  }
+
+  #sendMessage(data: unknown, options: unknown, callback?: Callback): void {
+    if (this._readyState === WebSocket.CLOSED && !this.#checkOpen(callback)) return;
     let payload = convertData(data);
     let { binary = typeof payload !== "string", fin = true } = Object(options) as SendOptions;
     if (!fin || this.#fragments) {
@@ -129,10 +156,10 @@ export class MovableWebSocket extends BaseWebSocket {
     if (Buffer.byteLength(text) > MAX_REASON_BYTES) {
       throw new RangeError(`The message must not be greater than ${MAX_REASON_BYTES} bytes`);
     }
-    this._markDirty().closeWebSocketUnchecked(
-      this._connection.stream,
-      code ?? NO_STATUS_CODE,
-      text,
+    const status = { code: code ?? NO_STATUS_CODE, reason: text };
+    this._sentClose = status;
+    this.#sendInOrder(undefined, () =>
+      this._markDirty().closeWebSocketUnchecked(this._connection.stream, status.code, text),
     );
     this._readyState = WebSocket.CLOSING;
   }
@@ -201,7 +228,7 @@ export class MovableWebSocket extends BaseWebSocket {
   }
 
   _handleMessage(message: string | Buffer): void {
-    if (!this[OWNER].acceptInput()) return;
+    this[OWNER].recordInput();
     const data = Buffer.from(message);
     // The sidecar's limit is the highest of all servers.
     if (data.length > (this._options.maxPayload || Infinity)) {
@@ -220,7 +247,11 @@ export class MovableWebSocket extends BaseWebSocket {
     this.#emitEvent("pong", Buffer.from(data));
   }
 
-  _handleClose({ name, code, reason }: CloseReason): void {
+  _handleClose(closeReason: CloseReason): void {
+    const { name } = closeReason;
+    // The sidecar reads no Close frame after its own, and reports only that the client has finished.
+    const isAnswer = name === "finished" && (closeReason.code || 1006) === 1006;
+    const { code, reason } = (isAnswer && this._sentClose) || closeReason;
     if (this._readyState === WebSocket.CLOSED) return;
     this.#handleClosed(this._connection.stream);
     this._readyState = WebSocket.CLOSING;
@@ -320,11 +351,15 @@ class WebSocketConnection implements Connection, ListenerSet {
   /** The close listeners run here, where the closures of the unfinished work are. */
   interrupt(): void {
     this.socket._markDirty().interrupt(this.key);
-    this.socket._handleClose({ name: "finished", code: 1012, reason: "" });
+    runInNewScope(() => this.socket._handleClose({ name: "finished", code: 1012, reason: "" }));
   }
 
   markDirty(): void {
     this.socket._markDirty();
+  }
+
+  collectRequestValues(): (object | undefined)[] {
+    return this.socket._connection.collectRequestValues();
   }
 
   listEvents(): string[] {

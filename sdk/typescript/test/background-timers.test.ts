@@ -1,0 +1,72 @@
+// The timers of modules and of handleActivate, and timers in a new revision.
+
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import {
+  checkRefusals,
+  type ProgramCase,
+  startProgram,
+  testPrograms,
+  WS_PRELUDE,
+} from "./programs.js";
+
+const buildGame = (start: string): ProgramCase => ({
+  source: `
+    const state = { tickCount: 0 };
+    function tick() { if (++state.tickCount === 5) setTimeout(() => console.log("respawn"), 600_000); }
+    function runLoop() { tick(); setTimeout(runLoop, 5); }
+    async function runSleepLoop() { for (;;) tick(await sleep(5)); }
+    wss.on("connection", (socket) => socket.on("message", async () => {
+      while (state.tickCount < 5) await sleep(5);
+      socket.send("died");
+    }));
+    ${start}`,
+  messages: [""],
+  expected: ["died"],
+  refusal: /the timer from server.mjs:\d+ is pending/,
+});
+
+testPrograms(WS_PRELUDE, {
+  "a timeout from a module's chained timeouts refuses moves": buildGame(
+    "runLoop(); await serve({ state });",
+  ),
+  "a timeout from the sleep loop of handleActivate refuses moves": buildGame(
+    "await serve({ state, handleActivate() { runSleepLoop(); } });",
+  ),
+  "a module's fired timeout does not run again, unless it has started a loop": {
+    source: `
+      const state = { bonusCount: 0, tickCount: 0 };
+      setTimeout(() => state.bonusCount++, 1);
+      async function runDay() { await sleep(1); state.tickCount++; setTimeout(runNight, 5); }
+      function runNight() { setTimeout(runDay, 5); }
+      setTimeout(() => runDay(), 2);
+      wss.on("connection", (socket) => socket.on("message", async () => {
+        for (const end = state.tickCount + 3; state.tickCount < end; ) await sleep(5);
+        socket.send(state.bonusCount);
+      }));
+      await serve({ state });`,
+    messages: ["", ""],
+    expected: ["1", "1"],
+  },
+});
+
+test("a revision with edited callbacks keeps a cleared timer cleared, and a pending one pending", async (context) => {
+  const source = `${WS_PRELUDE}
+    wss.on("connection", (socket) => {
+      const login = setTimeout(() => socket.close(4001, "revision 1"), 600_000);
+      const heartbeat = setInterval(() => socket.ping("revision 1"), 500_000);
+      socket.on("message", () => {
+        socket.send([login._destroyed, heartbeat._destroyed].join());
+        clearTimeout(login);
+      });
+    });
+    await serve();`;
+  const { tester, path } = await startProgram(context, source);
+  const client = await tester.connectWebSocket();
+  await writeFile(path, source.replaceAll("revision 1", "revision 2").replace("500_", "400_"));
+  for (const text of ["", ""]) await tester.sendMessage(client, text);
+  assert.deepEqual(client.messages, ["false,false", "true,false"]);
+  checkRefusals(tester);
+});

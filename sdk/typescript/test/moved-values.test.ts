@@ -1,0 +1,95 @@
+// Declared values are the same after a move, or refuse it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { deserialize, serialize } from "node:v8";
+
+import { deserializeValue, serializeValue } from "../src/adapters/serialization.js";
+import { type ProgramCase, testPrograms, WS_PRELUDE } from "./programs.js";
+
+const copyValue = <T>(value: T) => deserializeValue<T>(serializeValue(value));
+
+test("the buffer of a moved view has no other value's bytes", () => {
+  const value = {
+    token: "secret",
+    views: [Uint8Array.of(1), Float32Array.of(1), Buffer.from("a")],
+  };
+  for (const { views } of [copyValue(value), deserializeValue<typeof value>(serialize(value))]) {
+    assert.deepEqual(views, value.views);
+    assert.deepEqual(
+      views.map(({ buffer }) => buffer.byteLength),
+      [1, 4, 1],
+    );
+  }
+  assert.deepEqual(deserialize(serializeValue(value)), value);
+});
+
+test("views of one buffer stay linked", () => {
+  const bytes = Buffer.alloc(8);
+  const copy = copyValue({ bytes, view: new DataView(bytes.buffer, 4), tail: bytes.subarray(7) });
+  copy.view.setUint32(0, 7);
+  assert.deepEqual([copy.bytes[7], copy.tail[0]], [7, 7]);
+});
+
+test("prototypes and hidden fields move, also beside a deeply nested value", () => {
+  for (const depth of [1, 10_000]) {
+    const prototypes = [null, { score: 0 }, new Set([1]), [1]];
+    const objects = prototypes.map((it) => Object.assign(Object.create(it), { own: 1 }));
+    const hidden = Object.defineProperty({} as { owner: object }, "owner", { value: objects[0] });
+    const nested = JSON.parse("[".repeat(depth) + "]".repeat(depth));
+    const copy = copyValue({ objects, hidden, nested });
+    assert.deepEqual(copy.objects.map(Object.getPrototypeOf), prototypes);
+    assert.equal(copy.hidden.owner, copy.objects[0]);
+    assert.deepEqual(Object.keys(copy.hidden), []);
+  }
+});
+
+function buildCase(statements: string, queries: string[], refusal?: RegExp): ProgramCase {
+  const source = `
+    const state = { settings: {} };
+    const rooms = new Map();
+    const parts = new Parts({ list: () => rooms.keys(), snapshot: (name) => rooms.get(name), restore: (name, room) => rooms.set(name, room) });
+    const USER = Symbol("user");
+    const ROLES = { muted: { label: "muted" } };
+    function addRoom(name, room) {
+      rooms.set(name, room);
+      parts.markDirty(name);
+      return room;
+    }
+    wss.on("connection", (socket, request) => socket.on("message", (data) => {
+      if (String(data) === "set") { ${statements} }
+      else for (const result of [${queries}]) socket.send(String(result));
+    }));
+    await serve({ state, parts });`;
+  return { source, messages: ["set", "get", "get"], expected: queries.map(() => "true"), refusal };
+}
+
+testPrograms(WS_PRELUDE, {
+  "symbols, constants, headers and binaryType move": buildCase(
+    `socket[USER] = "ann"; socket.role = ROLES.muted; socket.binaryType = "arraybuffer";
+    request.headers.user = "ann"; state.player = { game: state, [USER]: 1 };`,
+    [
+      'socket[USER] === "ann"',
+      "socket.role === ROLES.muted",
+      'socket.binaryType === "arraybuffer"',
+      'request.headers.user === "ann"',
+      "state.player.game === state",
+      "state.player[USER] === 1",
+    ],
+  ),
+  "an object of several parts, or of a part and a socket, stays one object": buildCase(
+    `const shared = { host: {}, settings: state.settings, role: ROLES.muted };
+    socket.room = addRoom("a", { ...shared }); addRoom("b", { ...shared });`,
+    [
+      'socket.room === rooms.get("a")',
+      'rooms.get("a").host === rooms.get("b").host',
+      'rooms.get("a").settings === state.settings',
+      'rooms.get("b").role === ROLES.muted',
+    ],
+  ),
+  "a getter refuses moves": buildCase(
+    "state.player = { health: 1, get isDead() { return this.health === 0; } };",
+    ["(state.player.health = 0, state.player.isDead)"],
+    /cannot move "isDead": it is a getter/,
+  ),
+});

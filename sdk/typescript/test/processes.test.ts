@@ -1,0 +1,110 @@
+// What needs whole processes: the exit, the test kit's comparison, and the variables of many clients.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+
+import { Command } from "../src/frames.js";
+import { ServiceDriver, waitUntil } from "./adapter-instances.js";
+import {
+  SOCKET_IO_PATH,
+  SOCKET_IO_PRELUDE,
+  startProgram,
+  WS_PRELUDE,
+  writeProgram,
+} from "./programs.js";
+
+const CLIENT_COUNT = 100;
+
+const buildService = (handler: string) => `
+  import { serve } from "splice-sdk";
+  let count = 0;
+  await serve((context) => ({ handleMessage(stream) { ${handler} }, snapshot: () => "", restore() {} }));
+  process.exit();`;
+
+async function startDriver(context: TestContext, source: string): Promise<ServiceDriver> {
+  const driver = await ServiceDriver.start([process.execPath, await writeProgram(context, source)]);
+  context.after(() => driver.holder.killProgram());
+  return driver;
+}
+
+test("output that precedes finishService and an exit arrives", async (context) => {
+  const handler = `for (const letter of "abc") context.send(stream, letter.repeat(1e6));
+    context.finishService();
+    process.exit();`;
+  const driver = await startDriver(context, buildService(handler));
+  await driver.sendMessage(1);
+  await waitUntil(() => driver.listOutput(0, [Command.FinishService]).length === 1);
+  assert(driver.listOutput(1).join("") === [..."abc"].map((it) => it.repeat(1e6)).join(""));
+});
+
+test("the test kit finds a program's incomplete snapshot", async (context) => {
+  const { tester } = await startProgram(
+    context,
+    buildService("context.send(stream, String(++count));"),
+    {},
+  );
+  const client = await tester.connectWebSocket();
+  await tester.sendMessage(client, "");
+  await assert.rejects(tester.sendMessage(client, ""), /the snapshot is incomplete/);
+});
+
+test("the test kit passes a correct program with ids and asynchronous listeners", async (context) => {
+  const source = `${SOCKET_IO_PRELUDE}
+    io.on("connection", (socket) => socket.on("id", async () => socket.send(await sleep(50, socket.id))));
+    await serve();`;
+  const { tester } = await startProgram(context, source, {});
+  const client = await tester.connectWebSocket(SOCKET_IO_PATH);
+  for (const packet of ["40", '42["id"]']) await tester.sendMessage(client, packet);
+  assert.deepEqual([client.messages.length, tester.refusals], [3, []]);
+});
+
+for (const [name, declaration, variable] of [
+  ["nickname", "let nickname = request.url", "nickname"],
+  [
+    "players",
+    "players.set(socket, { name: request.url, slots: Array(60).fill(0) })",
+    "players.get(socket).name",
+  ],
+]) {
+  test(`one client's change of "${name}" is not lost among many clients`, async (context) => {
+    const source = `${WS_PRELUDE}
+      const players = new Map();
+      wss.on("connection", (socket, request) => {
+        ${declaration};
+        socket.on("message", (data) => socket.send((${variable} = String(data) || ${variable})));
+      });
+      await serve();`;
+    const driver = await startDriver(context, source);
+    const streams: number[] = [];
+    while (streams.length < CLIENT_COUNT)
+      streams.push(await driver.connectWebSocket(`/${streams.length}`));
+    await driver.moveService();
+    for (const stream of streams) await driver.sendMessage(stream, stream === 75 ? "ann" : "");
+    // A target that is too slow to refuse closes the connection, as it does in a forced move.
+    await driver.moveService().catch((error) => {
+      assert.match(error.message, new RegExp(`the variable "${name}"`));
+      return driver.moveService({ isForced: true });
+    });
+    await driver.holder.waitUntilIdle();
+    assert.deepEqual(
+      streams.filter((it) => driver.listOutput(it, [Command.Interrupt]).length > 0),
+      [75],
+    );
+  });
+}
+
+test("a forced move that loses a shared field closes the clients that only read it", async (context) => {
+  const source = `${WS_PRELUDE}
+    const game = { pot: 0, bidders: new Set() };
+    wss.on("connection", (socket) => socket.on("message", () => {
+      game.bidders.add(socket);
+      socket.send(++game.pot);
+    }));
+    await serve();`;
+  const driver = await startDriver(context, source);
+  const [bidder, spectator] = [await driver.connectWebSocket(), await driver.connectWebSocket()];
+  await driver.sendMessage(bidder);
+  await driver.moveService({ isForced: true });
+  await driver.holder.waitUntilIdle();
+  assert.equal(driver.listOutput(spectator, [Command.Interrupt]).length, 1);
+});
