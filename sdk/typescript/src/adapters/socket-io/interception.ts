@@ -141,7 +141,7 @@ function interceptEvents(): void {
   });
   interceptMethod(Socket.prototype, "onevent", (socket, [{ id, data = [] }], { work }) => {
     const owner = getOwner(socket);
-    owner.recordInput();
+    if (!owner.acceptInput()) return;
     if (id !== undefined && id !== null) data.push(createAcknowledgement(socket, id, data));
     const name = data[0] as string;
     if (socket._anyListeners) {

@@ -21,8 +21,12 @@ import { isObject } from "./value-kinds.js";
 
 /** The target compares the connections that the scan has chosen first, while it can still refuse. */
 const SAMPLED_CONNECTION_COUNT = 8;
-/** Reading a connection takes about 0.1 ms. For this long, a pause reads those without new input. */
-const IDLE_READ_BUDGET_MS = 100;
+/**
+ * Reading a connection takes about 0.2 ms. For this long, a pause reads those whose input since the
+ * scan can have assigned a variable, and then the others. The rest keep the bindings of the scan.
+ */
+const READ_BUDGET_MS = 250;
+const IDLE_READ_BUDGET_MS = 50;
 /** How many values of one variable are compared, for all connections together. */
 const TOTAL_VALUE_COUNT = 65_536;
 const CONNECTIONS_PER_STEP = 4;
@@ -33,6 +37,7 @@ export type ConnectionRecord = [key: OwnerKey, ConnectionVariable[]];
 
 interface ScanResult {
   scopes: ConnectionScopes;
+  variables: ConnectionVariable[];
   /** That of the owner at the scan. */
   inputCount: number;
 }
@@ -76,6 +81,7 @@ export class ConnectionCheck {
         );
         this.#scanResults.set(scopes.owner, {
           scopes,
+          variables,
           inputCount: scopes.owner.inputCount,
         });
         if (variables.length > 0) this.#candidates.set(scopes.owner, features);
@@ -120,29 +126,49 @@ export class ConnectionCheck {
 
   /** Describes all connections. Those that most likely differ on the target come first. */
   snapshotConnections(): ConnectionRecord[] {
-    const deadline = performance.now() + IDLE_READ_BUDGET_MS;
+    const startTime = performance.now();
     const owners = this.comparer.listOwners();
-    const hasNewInput = (it: Owner) => it.inputCount !== this.#scanResults.get(it)?.inputCount;
+    const mayHaveChanged = (owner: Owner) => {
+      const result = this.#scanResults.get(owner);
+      if (!result || result.inputCount === owner.inputCount) return !result;
+      return result.variables.some(([name]) => result.scopes.assignedNames.has(name));
+    };
+    const isMutable = (owner: Owner) => this.#scanResults.get(owner)?.scopes.isMutable;
+    const currentScopes = new Map<Owner, ConnectionScopes>();
+    const readOwners = (queue: Owner[], budgetMs: number) => {
+      while (queue.length > 0 && performance.now() < startTime + budgetMs) {
+        const batch = queue
+          .splice(0, CONNECTIONS_PER_BATCH)
+          .map((it) => this.#createScopes(it, this.#scanResults.get(it)?.scopes));
+        ConnectionScopes.readAll(batch);
+        for (const scopes of batch) currentScopes.set(scopes.owner, scopes);
+      }
+      return queue.length;
+    };
+    const unreadCount = readOwners(owners.filter(mayHaveChanged), READ_BUDGET_MS);
+    if (unreadCount > 0)
+      this.comparer.notices.add(`has not read the latest variables of ${unreadCount} connections`);
+    readOwners(
+      owners.filter((it) => isMutable(it) && !currentScopes.has(it)),
+      IDLE_READ_BUDGET_MS,
+    );
     const sample = [...this.#sample].filter((it) => !it.isClosed);
-    const queue = [...new Set([...sample, ...owners.filter(hasNewInput), ...owners])];
     const maxValueCount = Math.max(MAX_SMALL_VALUE_COUNT, TOTAL_VALUE_COUNT / owners.length);
     const summarize = cacheByObject((values): Summary => {
       const { hash, valueCount } = runSteps(this.comparer.digestValues(values, { maxValueCount }));
       return [hash, valueCount];
     });
     const records: ConnectionRecord[] = [];
-    while (queue.length > 0) {
-      const readsIdle = performance.now() < deadline;
-      const batch = queue.splice(0, CONNECTIONS_PER_BATCH).map((owner) => {
-        const scopes = this.#scanResults.get(owner)?.scopes;
-        const isCurrent = !scopes?.isMutable || (!readsIdle && !hasNewInput(owner));
-        return scopes && isCurrent ? scopes : this.#createScopes(owner, scopes);
-      });
-      ConnectionScopes.readAll(batch);
-      for (const scopes of batch) {
-        const variables = this.#summarizeVariables(scopes, (values) => summarize(values));
-        if (variables.length > 0) records.push([scopes.owner.connection.key, variables]);
-      }
+    for (const owner of new Set([...sample, ...currentScopes.keys(), ...owners])) {
+      const [scopes, result] = [currentScopes.get(owner), this.#scanResults.get(owner)];
+      const updateVariable = ([name, summary, count]: ConnectionVariable): ConnectionVariable => {
+        const values = result?.scopes.variables.get(name) ?? new Set();
+        return [name, [...values].some(isObject) ? summarize(values) : summary, count];
+      };
+      const variables = scopes
+        ? this.#summarizeVariables(scopes, summarize)
+        : result?.variables.map(updateVariable);
+      if (variables?.length) records.push([owner.connection.key, variables]);
     }
     return records;
   }
@@ -159,6 +185,18 @@ export class ConnectionCheck {
       return matches(values);
     };
     return (records) => this.#findDifferences(records, isNewRevision, matchesSummary);
+  }
+
+  /** Compares only primitives, because other connections may have changed an object since the move. */
+  findLateDifferences(record: [Owner, ConnectionVariable[]], isNewRevision: boolean): Difference[] {
+    return this.#findDifferences(
+      [record],
+      isNewRevision,
+      (values, summary) =>
+        values.size === 0 ||
+        [...values].some(isObject) ||
+        this.comparer.matchesSummary(values, summary),
+    );
   }
 
   #findDifferences(

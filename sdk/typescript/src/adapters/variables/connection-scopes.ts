@@ -14,7 +14,7 @@ import {
   type Variables,
 } from "./module-scopes.js";
 import { listUnmovedInstances } from "./request-instances.js";
-import { getRecoveryFlags, listUsedNames } from "./source-text.js";
+import { analyzeFunction, getRecoveryFlags } from "./source-text.js";
 import { findStream, readStreamContents } from "./stream-consumers.js";
 import { getField, getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
 
@@ -30,6 +30,8 @@ export class ConnectionScopes {
   readonly variables: Variables = new Map();
   /** Whether `variables` can become outdated. */
   isMutable = false;
+  /** The variables that the connection's own functions assign, or that its input changes. */
+  readonly assignedNames = new Set<string>();
   /** By the name of a variable, the application's modules that declare it. */
   readonly scripts = new Map<string, Set<Script>>();
   /** The listeners of input that have captured `this`, each with the class of that object. */
@@ -103,7 +105,10 @@ export class ConnectionScopes {
       if (!stream) continue;
       this.isMutable = true;
       const { variables, functions } = readStreamContents(stream);
-      for (const [name, value] of variables) addValue(this.variables, name, value);
+      for (const [name, value] of variables) {
+        addValue(this.variables, name, value);
+        this.assignedNames.add(name);
+      }
       for (const parser of functions) {
         this.#parsers.add(parser);
         this.#addFunction(parser);
@@ -115,13 +120,15 @@ export class ConnectionScopes {
     const { script, scopes } = closure;
     const { socket } = this.owner.connection;
     const callback = this.#functions[this.#readCount - 1];
+    for (const name of analyzeFunction(getSource(callback)).assignedNames)
+      this.assignedNames.add(name);
     if (script.origin === "application") {
       const receiverClass = this.modules.findReceiverClass(callback);
       if (receiverClass && listApplicationListeners(this.owner, isInputEvent).includes(callback))
         this.receivers.push([callback, receiverClass]);
       // A scope also has the variables of functions that have run only in the setup.
       const source = getSource(callback);
-      const names = new Set(listUsedNames(source));
+      const names = new Set(analyzeFunction(source).usedNames);
       for (const name of this.localNames) names.delete(name);
       let isStateless = !receiverClass;
       for (const { description, object } of this.modules.listNewScopes(closure)) {

@@ -42,6 +42,18 @@ export function listUsedNames(source: string): string[] {
   return source.replace(PROPERTY_KEYS, " ").match(NAMES) ?? [];
 }
 
+/** By source text, so its size is bounded by the program's. */
+const functionNames = new Map<string, { usedNames: string[]; assignedNames: string[] }>();
+
+export function analyzeFunction(source: string): { usedNames: string[]; assignedNames: string[] } {
+  const names = functionNames.get(source) ?? {
+    usedNames: listUsedNames(source),
+    assignedNames: source.match(ASSIGNMENTS)?.flatMap(listUsedNames) ?? [],
+  };
+  functionNames.set(source, names);
+  return names;
+}
+
 /** Returns the fields that `source` assigns to or changes, each as "variable.field". */
 export function listAssignedFields(source: string): string[] {
   return source.match(FIELD_ASSIGNMENTS) ?? [];

@@ -22,10 +22,13 @@ import { isObject } from "./value-kinds.js";
 
 /** The sidecar allows 20 s for the scans and the wait for work. */
 const MODULE_TIMEOUT_MS = 6000;
-const CONNECTION_TIMEOUT_MS = 3000;
+/** It includes the time for the modules. */
+const CONNECTION_TIMEOUT_MS = 9000;
 const SAMPLE_TIMEOUT_MS = 1000;
 /** How long both sides together compare connections within the freeze timeout. */
 const COMPARISON_BUDGET_MS = 250;
+/** How long the target then compares at its activation, while clients still wait. */
+const ACTIVATION_BUDGET_MS = 600;
 
 export interface VariablesRecord {
   /** Only those that have changed since the start. The others may differ between processes. */
@@ -46,8 +49,11 @@ export class VariableCheck {
   readonly sourceKey: number;
   /** On a target, the time of the comparisons so far. */
   #comparisonMs = 0;
-  /** Compares the connections for which the latest `findDifferences` has had no time. */
-  findRemainingDifferences = (): Difference[] => [];
+  /**
+   * Compares the connections for which the latest `findDifferences` has had no time. Those beyond
+   * `ACTIVATION_BUDGET_MS` follow in slices, each before its first input at the latest.
+   */
+  findRemainingDifferences?: (handleLateDifference: (it: Difference) => void) => Difference[];
 
   constructor(
     state: object | undefined,
@@ -78,8 +84,13 @@ export class VariableCheck {
       if (await runInSlices(steps, timeoutMs, signal)) return;
       this.#comparer.notices.add(`has not finished the scan of ${subject} in ${timeoutMs} ms`);
     };
+    const deadline = performance.now() + CONNECTION_TIMEOUT_MS;
     await runScan("modules", this.#moduleCheck.scanVariables(isForced), MODULE_TIMEOUT_MS);
-    await runScan("connections", this.#connectionCheck.scanConnections(), CONNECTION_TIMEOUT_MS);
+    await runScan(
+      "connections",
+      this.#connectionCheck.scanConnections(),
+      deadline - performance.now(),
+    );
     await runScan("samples", this.#connectionCheck.chooseSample(), SAMPLE_TIMEOUT_MS);
   }
 
@@ -133,9 +144,35 @@ export class VariableCheck {
         ...compareUntil((found) => found.length > 0 || performance.now() > deadline),
       );
     this.#comparisonMs += performance.now() - startTime;
-    this.findRemainingDifferences = () => compareUntil(() => false);
+    this.findRemainingDifferences = (handleLateDifference) => {
+      const endTime = performance.now() + ACTIVATION_BUDGET_MS;
+      const found = compareUntil(() => performance.now() > endTime);
+      if (records.length > 0)
+        record.notices.push(`compares no captured objects of ${records.length} connections`);
+      for (const [owner, variables] of records) {
+        owner.checkBeforeInput = () => {
+          owner.checkBeforeInput = undefined;
+          if (owner.isClosed) return;
+          const [difference] = this.#connectionCheck.findLateDifferences(
+            [owner, variables],
+            isNewRevision,
+          );
+          owner.hasLostState = difference !== undefined;
+          if (difference) handleLateDifference(difference);
+        };
+      }
+      runInSlices(checkOwners(records.map(([owner]) => owner))).catch((error) =>
+        console.error("the check of variables failed:", error),
+      );
+      this.findRemainingDifferences = undefined;
+      return found;
+    };
     return differences;
   }
+}
+
+function* checkOwners(owners: Owner[]): Steps {
+  for (const owner of owners) yield void owner.checkBeforeInput?.();
 }
 
 function createOwnerIndex(owners: Owner[]): (key: OwnerKey) => Owner | undefined {

@@ -50,6 +50,9 @@ export class Owner {
   hasInput = false;
   /** The messages that this process has delivered. */
   inputCount = 0;
+  /** After a move, closes the connection if it has lost a variable. */
+  checkBeforeInput?: () => void;
+  hasLostState = false;
   /** Until this time, what descends from a connection listener counts as the setup despite input. */
   setupEndTime = 0;
   /** When another owner's code last resolved a promise of this restartable request. */
@@ -91,10 +94,12 @@ export class Owner {
     return descendsFromSetup() && !this.latestWait && performance.now() < this.setupEndTime;
   }
 
-  /** Call it before each message. */
-  recordInput(): void {
+  /** Call it before each message. Returns whether to deliver that. */
+  acceptInput(): boolean {
     this.hasInput = true;
     this.inputCount++;
+    this.checkBeforeInput?.();
+    return !this.hasLostState;
   }
 
   /** Calls `listener`, and owns the asynchronous resources that descend from that call. */

@@ -126,7 +126,9 @@ export class Recovery {
     }
     this.work.handleRecoveryError = undefined;
     // No listener may run before this, because it could change a variable.
-    for (const [owner, cause] of this.variableCheck?.findRemainingDifferences() ?? [])
+    const handleDifference = ([owner, cause]: Difference) => reportLoss(owner?.connection, cause);
+    for (const [owner, cause] of this.variableCheck?.findRemainingDifferences?.(handleDifference) ??
+      [])
       this.#failures.push([owner?.connection, cause]);
     for (const [connection, cause] of this.#failures) reportLoss(connection, cause);
     const { notices = [] } = this.record.variables ?? {};

@@ -11,6 +11,8 @@ import type { Lineage } from "./timer-lineage.js";
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
 const SUBJECTS_PER_STEP = 16;
+/** Of more timers that have started since the scan, the others are matched by their connection. */
+const MAX_PAUSE_SUBJECT_COUNT = 256;
 /** The key of the owner of what no client has caused, such as the restore hook. */
 export const SERVICE_KEY = "service";
 
@@ -119,8 +121,10 @@ export function resumeTimers(timers: TrackedTimer[]): void {
 }
 
 /** Sets the `subject` of the application's timers among `timers`. */
-export function readSubjects(timers: TrackedTimer[]): void {
-  const unread = timers.filter((it) => !it.subject && it.location && it.id !== NATIVE_KEY);
+export function readSubjects(timers: TrackedTimer[], maxCount = Infinity): void {
+  const unread = timers
+    .filter((it) => !it.subject && it.location && it.id !== NATIVE_KEY)
+    .slice(0, maxCount);
   const subjects = describeSubjects(unread.map((it) => [it.callback, it.timer._timerArgs]));
   for (const [index, timer] of unread.entries()) timer.subject = subjects[index];
 }
@@ -135,7 +139,7 @@ export function* scanSubjects(timers: TrackedTimer[]): Steps {
 /** Suspends `timers`, so that none fires in two processes or counts the pause, and describes them. */
 export function snapshotTimers(timers: TrackedTimer[]): TimerRecord[] {
   const now = getLoopTime();
-  readSubjects(timers);
+  readSubjects(timers, MAX_PAUSE_SUBJECT_COUNT);
   return timers.map((tracked) => {
     const { id, isOfSetup, isRepeating, subject } = tracked;
     const remainingMs = tracked.getRemainingMs(now);

@@ -228,7 +228,7 @@ export class MovableWebSocket extends BaseWebSocket {
   }
 
   _handleMessage(message: string | Buffer): void {
-    this[OWNER].recordInput();
+    if (!this[OWNER].acceptInput()) return;
     const data = Buffer.from(message);
     // The sidecar's limit is the highest of all servers.
     if (data.length > (this._options.maxPayload || Infinity)) {
