@@ -26,7 +26,6 @@ from differential import failing_restore
 from sidecar_commands import wrap_in_sidecar
 
 CLIENT_TIMEOUT_S = 180
-MAX_ATTEMPT_COUNT = 3
 STEP_LINE = "step"
 
 
@@ -89,14 +88,10 @@ class MovableServer:
         self.cluster.run_command("move", self.program.name)
 
     def _check_failed_move(self, cause: str) -> None:
-        """Under load, an attempt may be aborted before it reaches `cause`."""
         arguments = ("move", self.program.name, "--max-attempts=1")
-        for _ in range(MAX_ATTEMPT_COUNT):
-            result = self.cluster.run_command(*arguments, check=False)
-            assert result.returncode != 0, f"the move did not fail with {cause!r}"
-            if re.search(cause, result.stderr):
-                return
-        raise AssertionError(result.stderr)
+        result = self.cluster.run_command(*arguments, check=False)
+        assert result.returncode != 0, f"the move did not fail with {cause!r}"
+        assert re.search(cause, result.stderr), result.stderr
 
 
 def run_client(

@@ -29,9 +29,9 @@ export class ClientEvents {
   constructor(
     private readonly service: Service,
     private readonly context: Context,
-    state: InstanceState,
+    private readonly state: InstanceState,
   ) {
-    this.#http = new HttpEvents(service, context, state, (id) => this.scheduler.failStream(id));
+    this.#http = new HttpEvents(service, context, state);
     this.scheduler = new Scheduler(state, context, {
       [Event.WebSocketUpgrade]: (id, data) =>
         this.#http.handleRequest(Event.WebSocketUpgrade, id, data),
@@ -82,6 +82,7 @@ export class ClientEvents {
     const callHandler = () => this.service.handleOpen?.(stream, info);
     if (!info.connection) return callHandler();
     this.#streamConnections.set(stream, info.connection);
+    this.state.closedInput.addStream(stream, info.connection);
     return this.#openingHandlers.get(info.connection)?.then(callHandler) ?? callHandler();
   }
 

@@ -75,12 +75,14 @@ export class Context {
     headers: ResponseHeaders = {},
   ): void {
     this.#sendCommand(Command.Respond, stream, encodeResponseHead(101, headers, subprotocol));
+    this.#endRequest(stream);
   }
 
   /** Answers a request, or refuses an upgrade. A second answer has no effect. */
   respond(stream: number, status: number, body: Payload = "", headers: ResponseHeaders = {}): void {
     const head = encodeResponseHead(checkStatus(status), headers);
     this.#sendCommand(Command.Respond, stream, normalizePayload(body), head);
+    this.#endRequest(stream);
   }
 
   /** Sends the head of a response. `send` adds to its body, and `finish` ends it. */
@@ -105,11 +107,13 @@ export class Context {
   /** Half-closes after all output. Input still arrives. */
   finish(stream: number): void {
     this.#sendCommand(Command.Finish, stream);
+    this.#endRequest(stream);
   }
 
   /** Finishes the stream and discards its further input. */
   close(stream: number): void {
     this.#sendCommand(Command.Close, stream);
+    this.#closeInput(stream);
   }
 
   /** Closes with a WebSocket status code. `reason` is truncated to 123 bytes. */
@@ -117,6 +121,7 @@ export class Context {
     checkCloseCode(code);
     checkType(reason, "string", "reason");
     this.closeWebSocketUnchecked(stream, code, reason);
+    this.#closeInput(stream);
   }
 
   /** @internal Also takes the codes 1005, for a Close frame without a status, and 0, for none. */
@@ -137,11 +142,13 @@ export class Context {
   /** Tells a client to come back: a WebSocket gets status 1012, a request 503, and others a reset. */
   interrupt(streamOrConnection: number): void {
     this.#sendCommand(Command.Interrupt, streamOrConnection);
+    this.#closeInput(streamOrConnection);
   }
 
   /** Aborts both directions. */
   reset(stream: number, code = 0): void {
     this.#sendCommand(Command.Reset, stream, encodeUint64s([code]));
+    this.#closeInput(stream);
   }
 
   /** Holds the stream's input at the client. Events already in flight still arrive. */
@@ -184,11 +191,13 @@ export class Context {
   /** Aborts a QUIC connection and its streams. */
   closeConnection(connection: number, code = 0): void {
     this.#sendCommand(Command.CloseConnection, connection, encodeUint64s([code]));
+    this.#closeInput(connection);
   }
 
   /** Closes every client cleanly after its output, and has the service deleted. */
   finishService(): void {
     this.#sendCommand(Command.FinishService, 0);
+    this.state.closedInput.isFinished = true;
     // The caller may exit before the next microtask.
     this.state.writer.flushFrames();
   }
@@ -227,6 +236,16 @@ export class Context {
     if (!this.isActive) this.state.recordInactiveOperation();
     this.state.dirtyParts?.add(key);
     this.state.replicaDirtyParts?.add(key);
+  }
+
+  /** A handler that waits must not go on until the sidecar confirms the end of its request. */
+  #endRequest(stream: number): void {
+    this.state.requestHandlers.get(stream)?.endRequest();
+  }
+
+  #closeInput(id: number): void {
+    this.#endRequest(id);
+    this.state.closedInput.closeInput(id);
   }
 
   #sendCommand(

@@ -14,7 +14,6 @@ export class HttpEvents {
     private readonly service: Service,
     private readonly context: Context,
     private readonly state: InstanceState,
-    private readonly failStream: (stream: number) => void,
   ) {}
 
   /** Returns what the stream's later events must wait for. */
@@ -48,7 +47,7 @@ export class HttpEvents {
       while (isPending(result)) result = await result;
       checkHandlerResult(result);
     } catch (error) {
-      if (!(error instanceof RequestEndedError)) this.#failRequest(stream, handler, error);
+      if (!(error instanceof RequestEndedError)) this.#failRequest(stream, error);
     } finally {
       this.state.requestHandlers.delete(stream);
       handler.finishHandler();
@@ -69,12 +68,11 @@ export class HttpEvents {
   }
 
   /** The sidecar applies the status if the request is unanswered, and otherwise the reset. */
-  #failRequest(stream: number, handler: RequestHandler, error: unknown): void {
+  #failRequest(stream: number, error: unknown): void {
     console.error(`the service failed on the HTTP request with id ${stream}:`, error);
     if (!this.context.isActive) return;
     this.context.respond(stream, 500);
-    if (handler.hasRequestEnded) this.context.reset(stream);
-    else this.failStream(stream);
+    this.context.reset(stream);
   }
 }
 

@@ -12,9 +12,9 @@ export class RequestHandler {
   hasRequestEnded = false;
   #unblockStream = () => {};
   /** The stream's later events may run: the handler has ended, or has reached its first wait. */
-  readonly unblocked = new Promise<void>((resolve) => {
-    this.#unblockStream = resolve;
-  });
+  readonly unblocked = this.#blockStream();
+  /** The same while the handler runs after a wait. */
+  resumption?: Promise<void>;
   #hold?: HoldEntry;
   #interruptWait?: () => void;
   #isFinished = false;
@@ -28,6 +28,10 @@ export class RequestHandler {
     private readonly interruptStream: () => void,
   ) {
     this.#acquireHold();
+  }
+
+  get isRunning(): boolean {
+    return this.#hold !== undefined && !this.#isFinished;
   }
 
   async waitRestartable<T>(promise: PromiseLike<T>): Promise<T> {
@@ -45,7 +49,10 @@ export class RequestHandler {
       if (this.hasRequestEnded) resolve();
     });
     while (this.state.phase === "waiting") await this.state.waitForChange();
-    if (!this.#isFinished) this.#acquireHold();
+    if (!this.#isFinished) {
+      this.#acquireHold();
+      this.resumption = this.#blockStream();
+    }
     if (this.hasRequestEnded || this.state.phase === "stopped") {
       throw new RequestEndedError("the request has ended in this process");
     }
@@ -62,6 +69,15 @@ export class RequestHandler {
     this.#isFinished = true;
     this.#unblockStream();
     this.#hold?.release();
+  }
+
+  #blockStream(): Promise<void> {
+    return new Promise((resolve) => {
+      this.#unblockStream = () => {
+        this.resumption = undefined;
+        resolve();
+      };
+    });
   }
 
   #acquireHold(): void {

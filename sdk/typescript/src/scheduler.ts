@@ -47,8 +47,6 @@ export class Scheduler {
   #queues = new Map<number, EventQueue>();
   /** The asynchronous context of each open stream and connection. */
   #scopes = new Map<number, AsyncResource>();
-  /** Streams and connections that were reset for an error. Their input is discarded. */
-  #failedKeys = new Set<number>();
   /** The closes that wait for the handlers of their connection's streams. */
   #delayedCloses = new Map<number, Buffer>();
   /** Defined while the queues are suspended. */
@@ -60,10 +58,14 @@ export class Scheduler {
     private readonly state: InstanceState,
     private readonly context: Context,
     private readonly handlers: Handlers,
-  ) {}
+  ) {
+    state.closedInput.hasQueue = (id) => this.#queues.has(id) || this.#delayedCloses.has(id);
+  }
 
   scheduleEvent(key: number, type: Event, id: number, payload: Buffer): void {
     if (this.#requestCallbacks && REQUEST_EVENTS.includes(type)) this.#startQueue(key, id);
+    const resumedHandler = this.state.requestHandlers.get(key)?.resumption;
+    if (resumedHandler && !this.#queues.has(key)) this.#startQueue(key, id, resumedHandler);
     const queue = this.#queues.size > 0 ? this.#queues.get(key) : undefined;
     if (!queue) {
       const result = this.#callHandler(key, type, id, payload);
@@ -92,12 +94,6 @@ export class Scheduler {
       this.#delayedCloses.delete(id);
     }
     if (this.state.phase !== "stopped") this.scheduleEvent(id, Event.ConnectionClose, id, reason);
-  }
-
-  /** Resets `stream`, and discards its input until its close. */
-  failStream(stream: number): void {
-    this.#failedKeys.add(stream);
-    this.context.reset(stream);
   }
 
   /** Starts no further queued event, so that a long queue does not delay the snapshot. */
@@ -136,12 +132,17 @@ export class Scheduler {
           queue.events.delete(event);
           this.handlers[Event.Ping](queue.id, event.payload);
         } else if (event.type === Event.ConnectionClose) closes.push([queue.id, event.payload]);
-        else writer.writeFrame(event.type, queue.id, event.payload);
+        else if (!this.#isDiscarded(queue.id, event.type))
+          writer.writeFrame(event.type, queue.id, event.payload);
       }
     }
     for (const [id, reason] of closes) writer.writeFrame(Event.ConnectionClose, id, reason);
     writer.flushFrames();
     return Buffer.concat(chunks);
+  }
+
+  #isDiscarded(id: number, type: Event): boolean {
+    return this.state.closedInput.isClosed(id) && INPUT_EVENTS.includes(type);
   }
 
   #waitForResumption(): Promise<void> {
@@ -160,10 +161,7 @@ export class Scheduler {
     const description = key > 0 ? `a handler of stream ${id}` : `a handler with id ${id}`;
     const acquireHold = () =>
       this.state.holds.acquireHold(description, () => {
-        if (key > 0) {
-          this.#failedKeys.add(key);
-          this.context.interrupt(id);
-        }
+        if (key > 0) this.context.interrupt(id);
         // The queue's remaining events still precede the snapshot.
         hold = acquireHold();
         queue.abandonHandler();
@@ -178,8 +176,10 @@ export class Scheduler {
     let hold: HoldEntry = acquireHold();
     if (result) await waitForHandler(result);
     for (const event of queue.events) {
-      // The target would not know to discard the input of a failed stream.
-      while (this.#resumeCallbacks && !this.#failedKeys.has(key)) {
+      const resumedHandler = this.state.requestHandlers.get(key)?.resumption;
+      if (resumedHandler) await waitForHandler(resumedHandler);
+      // The target would not know to discard the input of a closed stream.
+      while (this.#resumeCallbacks && !this.state.closedInput.isClosed(key)) {
         hold.release();
         await this.#waitForResumption();
         hold = acquireHold();
@@ -201,10 +201,8 @@ export class Scheduler {
     id: number,
     payload: Buffer,
   ): Promise<unknown> | undefined {
-    if (this.#failedKeys.size > 0 && this.#failedKeys.has(key)) {
-      if (INPUT_EVENTS.includes(type)) return;
-      if (CLOSE_EVENTS.includes(type)) this.#failedKeys.delete(key);
-    }
+    if (this.#isDiscarded(id, type)) return;
+    if (CLOSE_EVENTS.includes(type)) this.state.closedInput.forgetId(id);
     const scope = this.#scopes.get(key) ?? createScope();
     if (CLOSE_EVENTS.includes(type)) this.#scopes.delete(key);
     else if (INPUT_EVENTS.includes(type)) this.#scopes.set(key, scope);
@@ -225,7 +223,6 @@ export class Scheduler {
   #handleError(key: number, type: Event, id: number, error: unknown): void {
     console.error(`the service failed on ${Event[type]} with id ${id}:`, error);
     if (key <= 0 || CLOSE_EVENTS.includes(type) || !this.context.isActive) return;
-    this.#failedKeys.add(key);
     if (CONNECTION_EVENTS.includes(type)) this.context.closeConnection(id);
     else this.context.reset(id);
   }

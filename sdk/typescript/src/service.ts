@@ -114,11 +114,11 @@ export interface Service {
 
   /** This process now holds the service. All other events wait until this has finished. */
   handleActivate?(instance: InstanceInfo): unknown;
-  /** Returns the cause that would refuse a move now, for `splice status`. */
+  /** Returns why an unforced move must be refused now. `splice status` shows it. */
   findMoveBlocker?(): string | undefined;
   /**
    * A move is about to pause, and clients are still served. Wait here for long work, or throw
-   * `MoveRefusedError`. Without this handler, new HTTP requests are held back from now on.
+   * `MoveRefusedError`. Without this handler, new HTTP requests are held back just before the pause.
    */
   handleDrain?(move: MoveInfo): unknown;
   /** A move's pause has begun. No client event follows, so end the work that waits for one. */

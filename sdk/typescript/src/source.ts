@@ -24,6 +24,8 @@ const SLICE_BYTES = 128 << 10;
 const SLICE_DURATION_MS = 1;
 const MAX_SNAPSHOT_ATTEMPTS = 5;
 const ABANDON_INTERVAL_MS = 100;
+/** How long new requests wait before the pause. With the pause, they stall for under 2 s. */
+const REQUEST_DELAY_MS = 800;
 
 /** Runs the steps of one move or one replica in order, while other events are still read. */
 export class Source {
@@ -112,14 +114,26 @@ export class Source {
   async #drainService(): Promise<void> {
     const { isForced, signal } = this.#move;
     const { holds } = this.state;
-    if (!this.service.handleDrain) this.scheduler.suspendRequests();
     await this.service.handleDrain?.(this.#move);
     const startTime = performance.now();
     const findBlocker = () => holds.findBlocker(startTime);
     const isLongRunning = holds.findBlocker(startTime - BLOCKING_AGE_MS) !== undefined;
     const cause = await waitForBlockers(findBlocker, isLongRunning ? 0 : BLOCKING_AGE_MS, signal);
     if (cause && !isForced) throw new MoveRefusedError(cause);
+    this.#checkBlocker();
+    if (!this.service.handleDrain) {
+      this.scheduler.suspendRequests();
+      const findRequest = () => [...this.state.requestHandlers.values()].find((it) => it.isRunning);
+      await waitForBlockers(findRequest, cause ? 0 : REQUEST_DELAY_MS, signal);
+    }
     this.#sendAnswer(Reply.Drained, 0);
+  }
+
+  #checkBlocker(): void {
+    // A service with `isBusy` has waited for its blockers, and has refused by itself.
+    if (this.#move.isForced || this.service.isBusy) return;
+    const cause = this.service.findMoveBlocker?.();
+    if (cause) throw new MoveRefusedError(cause);
   }
 
   async #freezeService(): Promise<void> {
@@ -136,7 +150,10 @@ export class Source {
         signal.throwIfAborted();
         this.state.dirtyParts?.add(SUBSCRIPTIONS_PART_KEY);
       }
-      await this.#callWhenIdle(() => this.#sendSnapshot());
+      await this.#callWhenIdle(() => {
+        this.#checkBlocker();
+        return this.#sendSnapshot();
+      });
     } finally {
       clearInterval(abandonTimer);
     }

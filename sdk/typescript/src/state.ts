@@ -1,5 +1,6 @@
 /** The phase of an instance, and what becomes of its commands in each phase. */
 
+import { ClosedInput } from "./closed-input.js";
 import { FrameWriter } from "./codec.js";
 import { Holds } from "./holds.js";
 import type { RequestHandler } from "./request-handler.js";
@@ -24,6 +25,7 @@ export class InstanceState {
   /** Commands and `markDirty` calls while inactive. Each is evidence of a state change. */
   inactiveOperationCount = 0;
   readonly holds = new Holds(() => this.#wakeWaiters());
+  readonly closedInput = new ClosedInput();
   /** By name. */
   readonly subscriptions = new Map<string, Subscription>();
   /** The test kit runs many instances in one process, and needs the same ids in each. */

@@ -69,6 +69,8 @@ export class Mover {
       if (event) await instance.sendEvent(event.type, event.id, event.payload);
     }
     try {
+      // A part that an unfinished handler has marked too early is copied before its change.
+      await source.requestAnswer(Event.Copy, parts);
       if (!failsOver) await source.requestAnswer(Event.Drain, parts);
       const { payload } = await source.requestAnswer(
         failsOver ? Event.Checkpoint : Event.Freeze,

@@ -40,6 +40,10 @@ recordValues("a client that does not log in", await (await connectWebSocket("/lo
 recordValues(await member.request(Buffer.alloc(2e6)));
 recordValues(await member.request("leave"), await member.closed);
 
+const cheater = await connectWebSocket("/login");
+cheater.send("secret");
+recordValues(await cheater.request("cheat"), await cheater.closed);
+
 const intruder = await connectWebSocket("/login");
 intruder.send("secret");
 recordValues("output before terminate", (await intruder.request("kick")).length);

@@ -10,7 +10,7 @@ import { createRedisSubscription } from "splice-sdk/redis";
 import { isRecovered, serveWebSockets } from "splice-sdk/ws";
 import { createWebSocketStream, WebSocketServer } from "ws";
 
-const HEARTBEAT_INTERVAL_MS = 3000;
+const HEARTBEAT_INTERVAL_MS = 2000;
 
 const redis = await createClient({ url: process.env.REDIS_URL }).connect();
 const subscriber = await redis.duplicate().connect();
@@ -47,13 +47,14 @@ const routes = {
     });
   },
   "/login"(socket, request) {
-    const timer = setTimeout(() => socket.close(4001, "no login"), 3000);
+    const timer = setTimeout(() => socket.close(4001, "no login"), 1000);
     const addCommands = () =>
       socket.on("message", (data) => {
         if (data.length > 100) socket.send(`${data.length} bytes`);
         else if (`${data}` === "ping") socket.ping("probe");
         else if (`${data}` === "leave") socket.send("bye", () => socket.close());
-        else if (`${data}` === "kick") kickClient(socket);
+        else if (`${data}` === "kick") kickClient(socket, "kicked".repeat(5000));
+        else if (`${data}` === "cheat") kickClient(socket, "banned");
         else socket.send(`${request.user.name} ${socket.token}`);
       });
     socket.once("message", (token) => {
@@ -84,8 +85,8 @@ setInterval(() => {
   }
 }, HEARTBEAT_INTERVAL_MS);
 
-function kickClient(socket) {
-  socket.send("kicked".repeat(5000));
+function kickClient(socket, text) {
+  socket.send(text);
   socket.terminate();
 }
 
