@@ -283,7 +283,7 @@ export abstract class AdapterService<Connections> implements Service {
       connections: this.snapshotConnections(),
       programKey: PROGRAM_KEY,
       isForced: this.#isForced,
-      timers,
+      ...timers,
       timerHistory: {
         setupIds: this.work.setupTimerIds,
         endedModuleTimers: this.#moduleTimers
@@ -308,6 +308,7 @@ export abstract class AdapterService<Connections> implements Service {
   /** Runs the connection listeners too, because only until it returns can the target refuse. */
   async restore(bytes: Buffer): Promise<void> {
     const { state = {}, restore } = this.options;
+    const startTime = performance.now();
     let movedState = {};
     const snapshot = deserializeValue<Snapshot<Connections>>(bytes, (copy, replacements) => {
       movedState = copy.state;
@@ -324,7 +325,7 @@ export abstract class AdapterService<Connections> implements Service {
     for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
-    const recovery = new Recovery(this.work, snapshot, this.#variableCheck);
+    const recovery = new Recovery(this.work, snapshot, startTime, this.#variableCheck);
     const callListeners = await this.restoreConnections(snapshot.connections, recovery);
     for (const record of snapshot.windows ?? []) this.getWindow(record[0])?.restoreWindow(record);
     // A source with the option `snapshot` sends no value only if that could not move.

@@ -136,12 +136,14 @@ export class ConnectionCheck {
     const isMutable = (owner: Owner) => this.#scanResults.get(owner)?.scopes.isMutable;
     const currentScopes = new Map<Owner, ConnectionScopes>();
     const readOwners = (queue: Owner[], budgetMs: number) => {
-      while (queue.length > 0 && performance.now() < startTime + budgetMs) {
+      // The first batch is always read, so that a small service's result does not depend on the load.
+      while (queue.length > 0) {
         const batch = queue
           .splice(0, CONNECTIONS_PER_BATCH)
           .map((it) => this.#createScopes(it, this.#scanResults.get(it)?.scopes));
         ConnectionScopes.readAll(batch);
         for (const scopes of batch) currentScopes.set(scopes.owner, scopes);
+        if (performance.now() > startTime + budgetMs) break;
       }
       return queue.length;
     };

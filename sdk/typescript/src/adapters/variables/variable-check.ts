@@ -25,10 +25,10 @@ const MODULE_TIMEOUT_MS = 6000;
 /** It includes the time for the modules. */
 const CONNECTION_TIMEOUT_MS = 9000;
 const SAMPLE_TIMEOUT_MS = 1000;
-/** How long both sides together compare connections within the freeze timeout. */
-const COMPARISON_BUDGET_MS = 250;
+/** The target compares connections until its restore and the source's reading have taken this long. */
+const COMPARISON_BUDGET_MS = 400;
 /** How long the target then compares at its activation, while clients still wait. */
-const ACTIVATION_BUDGET_MS = 600;
+const ACTIVATION_BUDGET_MS = 500;
 
 export interface VariablesRecord {
   /** Only those that have changed since the start. The others may differ between processes. */
@@ -47,8 +47,6 @@ export class VariableCheck {
   #moduleCheck: ModuleCheck;
   #connectionCheck: ConnectionCheck;
   readonly sourceKey: number;
-  /** On a target, the time of the comparisons so far. */
-  #comparisonMs = 0;
   /**
    * Compares the connections for which the latest `findDifferences` has had no time. Those beyond
    * `ACTIVATION_BUDGET_MS` follow in slices, each before its first input at the latest.
@@ -117,10 +115,14 @@ export class VariableCheck {
     };
   }
 
-  findDifferences(record: VariablesRecord, owners: Owner[], isNewRevision: boolean): Difference[] {
+  findDifferences(
+    record: VariablesRecord,
+    owners: Owner[],
+    isNewRevision: boolean,
+    restoreTime: number,
+  ): Difference[] {
     const { modules, connections, remainingConnections = [], durationMs } = record;
-    const startTime = performance.now();
-    const deadline = startTime + COMPARISON_BUDGET_MS - (durationMs ?? 0) - this.#comparisonMs;
+    const deadline = restoreTime + COMPARISON_BUDGET_MS - (durationMs ?? 0);
     const getOwner = createOwnerIndex(owners);
     // Release 0.3.0 sends no duration, and the values of its scan, which may be outdated.
     const isCurrent = durationMs !== undefined;
@@ -143,7 +145,6 @@ export class VariableCheck {
       differences.push(
         ...compareUntil((found) => found.length > 0 || performance.now() > deadline),
       );
-    this.#comparisonMs += performance.now() - startTime;
     this.findRemainingDifferences = (handleLateDifference) => {
       const endTime = performance.now() + ACTIVATION_BUDGET_MS;
       const found = compareUntil(() => performance.now() > endTime);

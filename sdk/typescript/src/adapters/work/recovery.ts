@@ -23,6 +23,8 @@ export interface RecoveryRecord {
   programKey?: number;
   isForced?: boolean;
   timers?: TimerRecord[];
+  /** The JSON of their `TimerDetails`, which is much faster to serialize than the objects. */
+  timerDetails?: string;
   timerHistory?: TimerHistory;
   /** By the key of the connection. */
   loops?: Map<Connection["key"], LoopRecord>;
@@ -78,12 +80,17 @@ export class Recovery {
   constructor(
     private readonly work: PendingWork,
     private readonly record: RecoveryRecord,
+    /** When the restore began. */
+    private readonly startTime: number,
     private readonly variableCheck?: VariableCheck,
   ) {
     this.#isNewRevision = record.programKey !== PROGRAM_KEY;
     for (const id of record.timerHistory?.setupIds ?? []) work.setupTimerIds.add(id);
     // A timer is not scheduled yet while its hook runs.
-    work.handleTimerStart = (timer) => queueMicrotask(() => this.#suspendTimer(timer));
+    work.handleTimerStart = (tracked) => {
+      if (tracked.timer._idleTimeout <= RECOVERY_TIMEOUT_MS)
+        queueMicrotask(() => this.#suspendTimer(tracked));
+    };
   }
 
   /** `check` runs after the restore hook and the connection listeners. */
@@ -201,14 +208,25 @@ export class Recovery {
   #findDifferences(): Difference[] {
     const { variables } = this.record;
     if (!variables || !this.variableCheck) return [];
-    return this.variableCheck.findDifferences(variables, this.#owners, this.#isNewRevision);
+    return this.variableCheck.findDifferences(
+      variables,
+      this.#owners,
+      this.#isNewRevision,
+      this.startTime,
+    );
   }
 
   #verifyTimers(): void {
-    const { timers = [], timerHistory, variables } = this.record;
+    const { timers = [], timerDetails = "[]", timerHistory, variables } = this.record;
     this.work.handleTimerStart = undefined;
     const isEdited = this.#isNewRevision || variables?.sourceKey !== this.variableCheck?.sourceKey;
-    const matcher = new TimerMatcher(timers, this.work.listTimers(), timerHistory, isEdited);
+    const matcher = new TimerMatcher(
+      timers,
+      JSON.parse(timerDetails),
+      this.work.listTimers(),
+      timerHistory,
+      isEdited,
+    );
     const missingTimers = matcher.restoreTimers();
     for (const location of new Set(matcher.ambiguousRecords.map((it) => it[3]))) {
       const cause = `the timers from ${location} differ only in their deadlines; start each with its remaining delay, or use the option timers`;

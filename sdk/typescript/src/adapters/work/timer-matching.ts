@@ -2,7 +2,13 @@
 
 import { NATIVE_KEY } from "./function-key.js";
 import type { SetupTimer } from "./listeners.js";
-import { getLoopTime, readSubjects, type TimerRecord, type TrackedTimer } from "./timers.js";
+import {
+  getLoopTime,
+  readSubjects,
+  type TimerDetails,
+  type TimerRecord,
+  type TrackedTimer,
+} from "./timers.js";
 
 /** Two deadlines count as the same within this time, which is the default freeze timeout. */
 const DEADLINE_TOLERANCE_MS = 1000;
@@ -43,6 +49,8 @@ export class TimerMatcher {
 
   constructor(
     records: TimerRecord[],
+    /** In the order of `records`. Release 0.3.0 sends none. */
+    details: TimerDetails[],
     timers: TrackedTimer[],
     private readonly history: TimerHistory | undefined,
     /** Whether callbacks may have another text than on the source. */
@@ -50,7 +58,7 @@ export class TimerMatcher {
   ) {
     const now = getLoopTime();
     this.#pendingNames = new Set(isEdited ? records.map(([owner, key]) => `${owner} ${key}`) : []);
-    this.#expected = new Set(records.map(describeRecord));
+    this.#expected = new Set(records.map((it, index) => describeRecord(it, details[index])));
     this.#actual = new Set(timers.map((it) => describeTimer(it, now)));
   }
 
@@ -282,8 +290,8 @@ export class TimerMatcher {
   }
 }
 
-function describeRecord(record: TimerRecord): Expected {
-  const [ownerKey, key, remainingMs, , durationMs, details] = record;
+function describeRecord(record: TimerRecord, details?: TimerDetails): Expected {
+  const [ownerKey, key, remainingMs, , durationMs] = record;
   return { ownerKey, key, id: key, remainingMs, durationMs, record, ...details };
 }
 

@@ -32,8 +32,9 @@ export type TimerRecord = [
   remainingMs: number,
   location: string,
   durationMs: number,
-  details?: Pick<TrackedTimer, "id" | "isOfSetup" | "isRepeating" | "subject">,
 ];
+
+export type TimerDetails = Pick<TrackedTimer, "id" | "isOfSetup" | "isRepeating" | "subject">;
 
 export class TrackedTimer {
   /** Like `key`, but a bound function has the hash of its name. */
@@ -137,11 +138,21 @@ export function* scanSubjects(timers: TrackedTimer[]): Steps {
 }
 
 /** Suspends `timers`, so that none fires in two processes or counts the pause, and describes them. */
-export function snapshotTimers(timers: TrackedTimer[]): TimerRecord[] {
+export function snapshotTimers(timers: TrackedTimer[]): {
+  timers: TimerRecord[];
+  timerDetails: string;
+} {
   const now = getLoopTime();
   readSubjects(timers, MAX_PAUSE_SUBJECT_COUNT);
-  return timers.map((tracked) => {
-    const { id, isOfSetup, isRepeating, subject } = tracked;
+  const details = timers.map(
+    ({ id, isOfSetup, isRepeating, subject }): TimerDetails => ({
+      id,
+      isOfSetup,
+      isRepeating,
+      subject,
+    }),
+  );
+  const records = timers.map((tracked): TimerRecord => {
     const remainingMs = tracked.getRemainingMs(now);
     if (tracked.location || tracked.isRepeating) tracked.suspendTimer(remainingMs);
     const location = tracked.isRequired ? tracked.location : "";
@@ -151,7 +162,7 @@ export function snapshotTimers(timers: TrackedTimer[]): TimerRecord[] {
       remainingMs,
       location,
       tracked.timer._idleTimeout,
-      { id, isOfSetup, isRepeating, subject },
     ];
   });
+  return { timers: records, timerDetails: JSON.stringify(details) };
 }
