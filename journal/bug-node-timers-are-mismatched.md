@@ -14,4 +14,6 @@ deadline. Ambiguous ones refuse the move. Only an edited program pairs different
 **Cost:** The source reads each timer's closure, mostly before the pause. A departed client's pending timer is awaited
 or refuses the move.
 
+A departed client's timer that only sends on its closed socket, or closes it, is dropped.
+
 **Test:** `sdk/typescript/test/timers.test.ts`.

@@ -38,6 +38,18 @@ test("a cleared timer does not continue that of a client that has left", async (
   await waitUntil(() => timers.length === 2);
   await driver.sendMessage(member);
   await driver.closeStream(guest);
+  await driver.moveService();
+  assert.deepEqual(timers.slice(2).map(getRemainingHours), [undefined]);
+});
+
+test("the timer of a client that has left refuses moves if it affects more than its socket", async () => {
+  const { driver, timers } = await startLoginServer((socket) => () => {
+    socket.close();
+    process.emitWarning("a login has timed out");
+  });
+  const stream = await driver.connectWebSocket();
+  await waitUntil(() => timers.length === 1);
+  await driver.closeStream(stream);
   await assert.rejects(driver.moveService(), /the timer from timers.test.js:\d+ is pending/);
 });
 

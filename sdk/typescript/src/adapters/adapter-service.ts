@@ -27,6 +27,7 @@ import type { SendWindow, WindowRecord } from "./send-window.js";
 import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
 import { checkValue, findProblem } from "./value-graph.js";
 import { describeLoop } from "./variables/loop-variables.js";
+import { analyzeFunction } from "./variables/source-text.js";
 import { runInSlices } from "./variables/steps.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
@@ -287,9 +288,7 @@ export abstract class AdapterService<Connections> implements Service {
       timerHistory: {
         setupIds: this.work.setupTimerIds,
         endedModuleTimers: this.#moduleTimers
-          .filter(
-            ([it]) => it.timer._destroyed && !it.isRepeating && !it.lineage?.hasOpenedResource,
-          )
+          .filter(([timer]) => this.#hasEndedForService(timer))
           .map(([{ key }, durationMs]) => [key, durationMs]),
       },
       loops: new Map(
@@ -429,6 +428,13 @@ export abstract class AdapterService<Connections> implements Service {
         .catch((error) => console.error("finishService failed:", error))
         .finally(endOperation);
     };
+  }
+
+  /** A module's timeout that has prepared its own process must run in the target too. */
+  #hasEndedForService({ timer, callback, isRepeating, lineage }: TrackedTimer): boolean {
+    if (!timer._destroyed || isRepeating || lineage?.hasOpenedResource) return false;
+    const { usedNames } = analyzeFunction(`${callback}`);
+    return !this.options.localVariables?.some((name) => usedNames.includes(name));
   }
 
   #checkSubscribers(): void {

@@ -2,7 +2,7 @@
 
 import { getSocketKey, hashText, type OwnerKey } from "../variables/digest.js";
 import { type Closure, getSource, readClosures } from "../variables/inspector.js";
-import { listUsedNames } from "../variables/source-text.js";
+import { ASSIGNMENT_OPERATOR, listUsedNames } from "../variables/source-text.js";
 import { getField, getValueKind, isObject } from "../variables/value-kinds.js";
 import { getFunctionKey } from "./function-key.js";
 import { OWNER, type Owned } from "./owner.js";
@@ -10,6 +10,10 @@ import { OWNER, type Owned } from "./owner.js";
 /** How many fields of a captured object may identify it. */
 const MAX_FIELD_COUNT = 16;
 const MAX_WRAPPER_DEPTH = 3;
+/** Each call or keyword with parentheses, without those. */
+const CALLEES = /[\w$.)\]]+(?=\s*\()/g;
+const HARMLESS_CALLEE = /^(if|function|async|JSON\.stringify|Date\.now|console\.\w+)$/;
+const SOCKET_METHOD = /\.(close|terminate|disconnect|ping|send|emit)$/;
 
 type Capture = [name: string, value: unknown];
 
@@ -17,6 +21,8 @@ type Capture = [name: string, value: unknown];
 export interface Subject {
   /** The only connection, open or closed, whose socket its callback has captured. */
   socketKey?: OwnerKey;
+  /** Whether the callback only sends on that socket or closes it. */
+  affectsOnlySocket?: boolean;
   /** The hashes of the captured primitives, and of those in the fields of captured objects. */
   features: number[];
 }
@@ -26,7 +32,10 @@ export function describeSubjects(calls: [callback: unknown, values?: unknown[]][
     const captures = listCaptures(closure, ...calls[index]);
     const socketKeys = new Set(captures.flatMap(([, value]) => findSocketKey(value) ?? []));
     const features = captures.flatMap(([name, value]) => listFeatures(name, value));
-    return { socketKey: socketKeys.size === 1 ? [...socketKeys][0] : undefined, features };
+    if (socketKeys.size !== 1) return { features };
+    const [socketName] = captures.find(([, value]) => findSocketKey(value) !== undefined) ?? [];
+    const affectsOnlySocket = callsOnlySocket(getSource(calls[index][0]), socketName);
+    return { socketKey: [...socketKeys][0], affectsOnlySocket, features };
   });
 }
 
@@ -57,6 +66,14 @@ function listCaptures({ scopes }: Closure, callback: unknown, values: unknown[] 
   const names = new Set(listUsedNames(getSource(callback)));
   const variables = scopes.slice(0, -1).flatMap(({ object }) => Object.entries(object));
   return [...variables.filter(([name]) => names.delete(name)), ...Object.entries(values)];
+}
+
+function callsOnlySocket(source: string, socketName?: string): boolean {
+  const callees = source.match(CALLEES)?.filter((it) => !HARMLESS_CALLEE.test(it)) ?? [];
+  const isSocketCall = (callee: string) => callee.replace(SOCKET_METHOD, "") === socketName;
+  const code = source.replace(/[!=<>]==?/g, "");
+  const hasWrite = new RegExp(String.raw`${ASSIGNMENT_OPERATOR}|\bdelete\b`).test(code);
+  return callees.length > 0 && callees.every(isSocketCall) && !hasWrite;
 }
 
 function findSocketKey(value: unknown): OwnerKey | undefined {

@@ -73,6 +73,8 @@ export class TrackedTimer {
   get isRequired(): boolean {
     const { owner, location, timer } = this;
     if (this.lineage && !this.lineage.isStartedByTick) return false;
+    const { affectsOnlySocket, socketKey } = this.subject ?? {};
+    if (owner?.isClosed && affectsOnlySocket && socketKey === owner.connection.key) return false;
     if (owner?.isRestartable && !this.followsWake) return false;
     return location !== "" && (timer.hasRef() || this.id !== NATIVE_KEY);
   }
