@@ -41,6 +41,8 @@ pub(crate) struct Index {
     pub changing_ownership: BTreeSet<ServiceId>,
     /// The services to which a stale gateway could deliver a client that they have lost.
     pub unfenced: BTreeSet<ServiceId>,
+    /// Those of `unfenced` that have lost a particular URL, and so can delay its next owner.
+    pub unfenced_owners: BTreeSet<ServiceId>,
     /// The services with which each operation is testing a subject.
     pub trial_batches: BTreeMap<(OperationId, TrialSubject), BTreeSet<ServiceId>>,
 }
@@ -97,6 +99,9 @@ impl Index {
         }
         if !service.ownership.is_fenced() {
             edit.apply_to_set(&mut self.unfenced, id);
+            if !service.ownership.losses.is_empty() {
+                edit.apply_to_set(&mut self.unfenced_owners, id);
+            }
         }
         if service.is_replicated() {
             edit.apply_to_set(&mut self.replicated, id);

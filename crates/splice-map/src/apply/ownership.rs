@@ -95,7 +95,7 @@ impl RouteMap {
     ) -> Option<&ServiceRecord> {
         let is_blocking =
             |loss: &Loss| loss.version <= pending.version && loss.url.overlaps(&pending.url);
-        self.index.unfenced.iter().map(|id| &*self.services[id]).find(|other| {
+        self.index.unfenced_owners.iter().map(|id| &*self.services[id]).find(|other| {
             other.id() != service.id()
                 && other.spec.group_name() == service.spec.group_name()
                 && other.ownership.losses.iter().rev().any(is_blocking)
