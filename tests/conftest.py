@@ -98,7 +98,7 @@ def pytest_runtest_makereport(
     if report.failed and (directory := item.config.stash.get(LOG_DIRECTORY_KEY, None)):
         title = f"Cluster logs at load average {os.getloadavg()[0]:.1f}"
         report.sections.append((title, format_recent_logs(directory, start_time)))
-    if report.skipped and os.environ.get("CI"):
+    if report.skipped and os.environ.get("CI") and not hasattr(report, "wasxfail"):
         report.outcome, report.longrepr = "failed", f"skipped although CI is set: {report.longrepr}"
     return report
 
