@@ -26,4 +26,4 @@ pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use service::{HolderFault, OwnershipStep, ReplicaStep};
 pub use snapshot::SnapshotError;
-pub use state::{KeyRegistry, KeyUse};
+pub use state::{KeyRegistry, KeyUse, ObservedSilences};

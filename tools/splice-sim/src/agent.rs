@@ -13,8 +13,6 @@ use crate::{control::Watch, environment::Environment, fault::Health, instance::I
 pub struct Agent {
     pub health: Health,
     pub host: String,
-    /// An instance has crashed before control knew it as ready, and none has become ready since.
-    pub has_failed_start: bool,
     watch: Watch<AgentView>,
     view: BTreeMap<InstanceId, AgentInstance>,
     started: BTreeSet<InstanceId>,
@@ -23,7 +21,7 @@ pub struct Agent {
 impl Agent {
     pub fn new(host: String) -> Self {
         let (health, view, started) = Default::default();
-        Self { health, host, has_failed_start: false, watch: Watch::new(), view, started }
+        Self { health, host, watch: Watch::new(), view, started }
     }
 
     pub fn run_step(
@@ -48,7 +46,6 @@ impl Agent {
                 instances.insert(instance_id, Instance::new(launch, environment));
             }
             let Some(instance) = instances.get_mut(&instance_id) else {
-                self.has_failed_start |= entry.directive == Directive::Run && entry.pid.is_none();
                 reports.push(AgentReport::Exited { instance_id, reason: "exited".into() });
                 continue;
             };
@@ -74,11 +71,6 @@ impl Agent {
         let view =
             self.watch.poll_view(|since| environment.control.map.watch_agent(&self.host, since));
         if let Some((view, is_snapshot)) = view.expect("the host stays registered") {
-            let is_newly_ready = |entry: &AgentInstance| {
-                entry.pid.is_some()
-                    && self.view.get(&entry.instance_id).is_some_and(|it| it.pid.is_none())
-            };
-            self.has_failed_start &= !view.instances.iter().any(is_newly_ready);
             self.view.retain(|id, _| !is_snapshot && !view.removed_instances.contains(id));
             self.view.extend(view.instances.into_iter().map(|entry| (entry.instance_id, entry)));
         }

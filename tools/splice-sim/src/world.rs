@@ -73,7 +73,6 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
     let has_lost_host = world.environment.draw_bool(0.15);
     if has_lost_host {
         world.destroy_host();
-        world.uncordon_failed_hosts();
     }
     let deadline_ms = world.environment.now_ms + DRAIN_TIMEOUT_MS;
     while !world.is_drained() {
@@ -203,18 +202,6 @@ impl World {
             self.environment
                 .commit_command(Command::CancelMove(status.move_id))
                 .expect("it exists");
-        }
-    }
-
-    /// No takeover begins while every remaining host is quarantined, which outlasts the drain. If a
-    /// start has really failed on each, the operator does what the service's status asks for.
-    fn uncordon_failed_hosts(&mut self) {
-        let agents = self.agents.iter().filter(|agent| agent.health.paused_until_ms < u64::MAX);
-        if agents.clone().all(|agent| agent.has_failed_start) {
-            for name in agents.map(|agent| agent.host.clone()) {
-                let command = Command::CordonHost { name, is_cordoned: false };
-                self.environment.commit_command(command).expect("the host exists");
-            }
         }
     }
 

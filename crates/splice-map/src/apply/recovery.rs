@@ -5,7 +5,7 @@ use serde_with::As;
 use splice_api::{AgentInventory, GatewayInventory, InstanceInventory};
 use splice_proto::id::{Epoch, Incarnation, InstanceId, ServiceId};
 
-use crate::{Command, Decision, HolderFault, RouteMap, Stored};
+use crate::{Command, Decision, HolderFault, ObservedSilences, RouteMap, Stored};
 
 /// A decision that concerns a failed node or holder. The log stores the variants by position.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,10 @@ pub enum RecoveryStep {
     },
     /// Ends the wait of a restore for the revocations that the nodes remember.
     AdmitUsers,
+    /// Replaces the record of the silence that later leaders add to their own.
+    RecordSilences(ObservedSilences),
+    /// Starts an instance on the quarantined `host`, to learn whether it can replace a missing holder.
+    ProbeHost { service_id: ServiceId, host: String },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -166,6 +170,12 @@ impl RouteMap {
                 self.record_instance_inventory(service_id, instance_id, inventory)
             }
             RecoveryStep::AdmitUsers => self.admit_users(),
+            RecoveryStep::RecordSilences(silences) => self.cluster.observed_silences = silences,
+            RecoveryStep::ProbeHost { service_id, host } => {
+                if self.accepts_instance(&host) {
+                    self.update_service(service_id, |it, cluster| it.launch_probe(&host, cluster));
+                }
+            }
             RecoveryStep::FinishAdoption => self.finish_adoption(),
             // `Self::set_time` has applied it.
             RecoveryStep::StepClock { .. } => {}

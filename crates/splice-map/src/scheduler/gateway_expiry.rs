@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use splice_proto::id::Incarnation;
 
 use super::{Observation, Scheduler};
-use crate::{Decision, RecoveryStep};
+use crate::{Decision, RecoveryStep, service::ServiceRecord};
 
 /// The removal timeout has this many intervals. The instances are asked after each but the last.
 const INTERVAL_COUNT: u64 = 3;
@@ -68,4 +68,27 @@ fn can_query_instances(observation: Observation, group: &str) -> bool {
     let silent_count = cluster.hosts.values().filter(|host| host.is_silent).count();
     2 * silent_count <= cluster.hosts.len()
         && observation.iter_live_gateways(group).next().is_some()
+        && !observation.has_live_disconnected_holder(group)
+}
+
+impl<'a> Observation<'a> {
+    /// Iterates over the services of `group` whose holder would not get a query from control.
+    pub fn iter_disconnected_services(
+        self,
+        group: &str,
+    ) -> impl Iterator<Item = &'a ServiceRecord> {
+        let services = self.map.index.unsupervised.iter().map(|id| &*self.map.services[id]);
+        services.filter(move |service| {
+            service.spec.group_name() == group
+                && service.get_holder().is_some_and(|holder| {
+                    service.is_unsupervised(holder, &self.map.cluster)
+                        && self.is_instance_silent_for(holder, self.config.node_timeout_ms)
+                })
+        })
+    }
+
+    /// Returns whether a gateway hears such a holder, which may then serve a silent gateway too.
+    pub fn has_live_disconnected_holder(self, group: &str) -> bool {
+        self.iter_disconnected_services(group).any(|service| self.is_heard_by_gateway(service))
+    }
 }

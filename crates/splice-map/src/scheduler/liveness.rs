@@ -120,9 +120,26 @@ impl<'a> Observation<'a> {
     /// Returns whether `timeout_ms` has passed since `start_ms`, and the nodes have had time to
     /// reach this leader. That time is capped, so that elections cannot defer a long timeout forever.
     pub fn has_elapsed(&self, start_ms: u64, timeout_ms: u64) -> bool {
-        let observed_ms = self.now_ms.saturating_sub(self.heartbeats.observing_since_ms);
         self.now_ms.saturating_sub(start_ms) >= timeout_ms
-            && observed_ms >= timeout_ms.min(self.config.outage_timeout_ms)
+            && self.get_observed_ms() >= timeout_ms.min(self.config.outage_timeout_ms)
+    }
+
+    /// Returns the time since this leader's election or last pause.
+    pub fn get_observed_ms(&self) -> u64 {
+        self.now_ms.saturating_sub(self.heartbeats.observing_since_ms)
+    }
+
+    /// Returns whether the agent of `host` was heard since this leader's election or last pause.
+    pub fn has_heard_agent(&self, host: &str) -> bool {
+        let received = self.heartbeats.agents.get(host);
+        received.is_some_and(|it| it.at_ms >= self.heartbeats.observing_since_ms)
+    }
+
+    /// Returns whether `instance` or its agent was heard since this leader's election or last pause.
+    pub fn has_heard_since_interruption(&self, instance: &InstanceRecord) -> bool {
+        let received = self.heartbeats.instances.get(&instance.id());
+        received.is_some_and(|it| it.at_ms >= self.heartbeats.observing_since_ms)
+            || self.has_heard_agent(&instance.host)
     }
 
     pub fn is_recent(&self, time_ms: u64, max_age_ms: u64) -> bool {
@@ -145,7 +162,9 @@ impl<'a> Observation<'a> {
             let heard_at_ms = self.heartbeats.agents.get(name).map(|received| received.at_ms);
             return heard_at_ms.is_some_and(|at_ms| self.is_recent(at_ms, timeout_ms));
         }
+        let recorded_ms = self.map.cluster.observed_silences.get_host_silence_ms(name);
         !self.is_agent_silent_for(name, timeout_ms)
+            && (recorded_ms <= timeout_ms || self.has_heard_agent(name))
     }
 
     /// Returns whether the host has used up half of its timeout.

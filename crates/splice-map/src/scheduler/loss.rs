@@ -7,14 +7,15 @@
 //! 3. Every gateway can confirm the fence, and a replacement can start.
 //!
 //! An election or a gateway's restart also restarts the timeout. The gateways' own timers then show
-//! whether the network was stable meanwhile, and if so, they replace it.
+//! whether the network was stable meanwhile, and if so, they replace it. Otherwise the map
+//! sums the interrupted timeouts, so that a leader that pauses repeatedly still decides.
 //!
 //! While only the third is missing, the service shows what it waits for, and its holder may return.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::{Directive, HEARTBEAT_INTERVAL};
-use splice_proto::id::{Epoch, ServiceId};
+use splice_proto::id::{Epoch, InstanceId, ServiceId};
 
 use super::{
     Observation,
@@ -33,12 +34,18 @@ use crate::{
 const HEARTBEAT_VALIDITY_MS: u64 = 2 * HEARTBEAT_INTERVAL.as_millis() as u64;
 /// A gateway that has dialled a holder for this time would have had an answer.
 const MIN_DIAL_TIME_MS: u64 = 1_000;
+/// The map records the progress of a timer in steps of at least this length.
+const MIN_RECORDED_PROGRESS_MS: u64 = 400;
+/// Interrupted timers must add up to this multiple of the timeout, which takes three or more.
+const INTERRUPTED_TIMEOUT_MULTIPLE: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct LossDetector {
     pub silences: SilenceTracker,
     /// The services whose holder has been silent for its whole timeout.
     pub timed_out: BTreeSet<ServiceId>,
+    /// The next value of `ObservedSilences::holders_ms`.
+    pub observed_silences_ms: BTreeMap<InstanceId, u64>,
     timers: BTreeMap<(ServiceId, Epoch), LossTimer>,
 }
 
@@ -50,6 +57,31 @@ struct LossTimer {
     /// When the return of a node last restarted the timer.
     node_returned_at_ms: Option<u64>,
     is_outage: bool,
+    /// How often nodes that fell silent well after the holder have restarted the expired timer.
+    late_restart_count: u32,
+    /// A process without an agent could replace the holder at the last check.
+    has_external_replacement: bool,
+    /// The time up to which the map has the timer's progress.
+    recorded_until_ms: u64,
+}
+
+impl LossTimer {
+    /// Each late restart after the first halves the timeout, so that a flapping node cannot defer a
+    /// takeover forever.
+    fn is_expired(&self, reported_at_ms: u64, timeout_ms: u64) -> bool {
+        let halving_count = self.late_restart_count.saturating_sub(1);
+        reported_at_ms.saturating_sub(self.started_at_ms) >= timeout_ms.unbounded_shr(halving_count)
+    }
+
+    /// Returns the progress since the last result, once that is worth a commit.
+    fn take_progress_ms(&mut self, reported_at_ms: u64) -> Option<u64> {
+        let progress_ms =
+            reported_at_ms.saturating_sub(self.recorded_until_ms.max(self.started_at_ms));
+        (progress_ms >= MIN_RECORDED_PROGRESS_MS).then(|| {
+            self.recorded_until_ms = reported_at_ms;
+            progress_ms
+        })
+    }
 }
 
 impl LossDetector {
@@ -58,7 +90,8 @@ impl LossDetector {
         self.silences.update_nodes(observation);
         let previous_timers = std::mem::take(&mut self.timers);
         let previously_timed_out = std::mem::take(&mut self.timed_out);
-        let mut capacity = None;
+        self.observed_silences_ms.clear();
+        let (mut capacity, mut expected_capacity) = (None, None);
         let queried = map.iter_in_transition().filter(|service| {
             service.recovery.query.is_some() && !map.index.unsupervised.contains(&service.id())
         });
@@ -68,14 +101,26 @@ impl LossDetector {
                 decisions.extend(retract_loss(observation, service));
                 continue;
             }
+            let recorded_ms = map.cluster.observed_silences.holders_ms.get(&suspect.id()).copied();
+            self.observed_silences_ms.extend(recorded_ms.map(|it| (suspect.id(), it)));
             let Some(reported_at_ms) = get_report_time_ms(observation, service) else { continue };
             let key = (service.id(), service.holder_epoch);
             let was_timed_out = previously_timed_out.contains(&service.id());
             let mut timer =
-                self.advance_timer(observation, previous_timers.get(&key), was_timed_out);
+                self.advance_timer(observation, service, previous_timers.get(&key), was_timed_out);
             let silence = self.silences.get_silence(&get_node(service, suspect));
             timer.is_outage |=
                 service.recovery.is_unverified || silence.is_some_and(|silence| silence.is_outage);
+            let mut observed_ms = 0;
+            if timer.node_returned_at_ms == Some(observation.now_ms) {
+                self.observed_silences_ms.remove(&suspect.id());
+            } else if !observation.has_heard_since_interruption(suspect)
+                && let Some(progress_ms) = timer.take_progress_ms(reported_at_ms)
+                && can_replace_holder(observation, service, &mut expected_capacity)
+            {
+                observed_ms = recorded_ms.unwrap_or(0) + progress_ms;
+                self.observed_silences_ms.insert(suspect.id(), observed_ms);
+            }
             self.timers.insert(key, timer);
             let timeout_ms = match timer.is_outage {
                 true => {
@@ -83,7 +128,8 @@ impl LossDetector {
                 }
                 false => observation.config.holder_timeout_ms,
             };
-            if reported_at_ms.saturating_sub(timer.started_at_ms) < timeout_ms
+            if !timer.is_expired(reported_at_ms, timeout_ms)
+                && observed_ms / INTERRUPTED_TIMEOUT_MULTIPLE < timeout_ms
                 && !(silence.is_some() && has_timed_out_at_gateways(observation, service, timer))
             {
                 continue;
@@ -105,24 +151,42 @@ impl LossDetector {
     }
 
     /// Restarts the timer if the network may just have returned. A node that fell silent well
-    /// after the holder does not count, so that a flapping node cannot defer a takeover forever.
+    /// after the holder restarts only an expired timer.
     fn advance_timer(
         &self,
-        Observation { config, now_ms, .. }: Observation,
+        observation: Observation,
+        service: &ServiceRecord,
         timer: Option<&LossTimer>,
         was_timed_out: bool,
     ) -> LossTimer {
+        let Observation { config, now_ms, .. } = observation;
+        let has_external_replacement = observation.has_external_replacement(service);
         let mut timer = timer.copied().unwrap_or_else(|| LossTimer {
+            late_restart_count: 0,
+            has_external_replacement,
+            recorded_until_ms: now_ms,
             created_at_ms: now_ms,
             started_at_ms: now_ms,
             node_returned_at_ms: self.silences.node_returned_at_ms,
             is_outage: (self.silences.outage_ended_at_ms)
                 .is_some_and(|at_ms| now_ms.saturating_sub(at_ms) < config.outage_timeout_ms),
         });
+        // A standby or target may be the first process to return from a partition.
+        if has_external_replacement && !timer.has_external_replacement {
+            (timer.started_at_ms, timer.late_restart_count) = (now_ms, 0);
+            // Its first contact with a new leader is no return.
+            if observation.has_elapsed(0, config.node_timeout_ms.min(config.holder_timeout_ms)) {
+                timer.node_returned_at_ms = Some(now_ms);
+            }
+        }
+        timer.has_external_replacement = has_external_replacement;
+        let mut late_restart_count = timer.late_restart_count + 1;
         for silence in &self.silences.ended {
             let delay_ms = silence.since_ms.saturating_sub(timer.created_at_ms);
-            if was_timed_out || delay_ms <= config.node_timeout_ms {
-                timer.started_at_ms = now_ms;
+            let is_late = delay_ms > config.node_timeout_ms;
+            if was_timed_out || !is_late {
+                late_restart_count = if is_late { late_restart_count } else { 0 };
+                (timer.started_at_ms, timer.late_restart_count) = (now_ms, late_restart_count);
                 timer.is_outage |= silence.is_outage;
                 if !silence.is_restart {
                     timer.node_returned_at_ms = Some(now_ms);
@@ -261,6 +325,18 @@ fn has_timed_out_at_gateways(
 fn get_promotable_epoch(observation: Observation, service: &ServiceRecord) -> Option<Epoch> {
     let replica = service.get_replica().filter(|_| service.replication.is_in_sync())?;
     is_running(observation, service, replica).then_some(replica.first_placement.epoch)
+}
+
+/// Returns whether only the timeout delays a promotion or takeover.
+fn can_replace_holder<'a>(
+    observation: Observation<'a>,
+    service: &'a ServiceRecord,
+    capacity: &mut Option<ReplacementCapacity<'a>>,
+) -> bool {
+    let capacity = capacity.get_or_insert_with(|| ReplacementCapacity::new(observation));
+    get_promotable_epoch(observation, service).is_some()
+        || (iter_blocking_gateways(observation, service).next().is_none()
+            && capacity.reserve_replacement(service))
 }
 
 /// Describes why a takeover would not restore service now.

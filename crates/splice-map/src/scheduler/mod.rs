@@ -9,6 +9,8 @@ mod client_errors;
 mod config;
 mod gateway_expiry;
 mod health;
+mod host_probes;
+mod interruptions;
 mod liveness;
 mod load;
 mod loss;
@@ -37,6 +39,8 @@ use self::{
     canaries::ProvenBatches,
     client_errors::ErrorLog,
     gateway_expiry::GatewayExpiry,
+    host_probes::HostProber,
+    interruptions::SilenceRecorder,
     liveness::{Heartbeats, Observation, Received},
     load::LoadTable,
     loss::LossDetector,
@@ -88,6 +92,8 @@ pub struct Scheduler {
 #[derive(Default)]
 struct Monitors {
     losses: LossDetector,
+    silence_recorder: SilenceRecorder,
+    host_prober: HostProber,
     reachability: ReachabilityMonitor,
     gateway_expiry: GatewayExpiry,
     registrations: PendingRegistrations,
@@ -103,6 +109,9 @@ impl Monitors {
         self.reachability.check_holders(observation, decisions);
         observation.check_health(decisions);
         self.losses.check_holders(observation, decisions);
+        let holder_silences_ms = &self.losses.observed_silences_ms;
+        decisions.extend(self.silence_recorder.plan_update(observation, holder_silences_ms));
+        self.host_prober.plan_probes(observation, decisions);
         power_off::plan_power_offs(observation, &self.losses, decisions);
         self.gateway_expiry.check_gateways(observation, decisions);
         self.registrations.query_links(observation, decisions);

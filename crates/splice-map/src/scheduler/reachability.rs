@@ -71,22 +71,37 @@ impl ReachabilityMonitor {
 fn collect_reports(observation: Observation) -> BTreeMap<ServiceId, Report> {
     let map = observation.map;
     let mut reports = BTreeMap::new();
-    for (_, gateway) in map.cluster.iter_gateways() {
+    for (group, gateway) in map.cluster.iter_gateways() {
         let load = observation.get_gateway_load(gateway);
         let Some(load) = load.filter(|_| observation.is_gateway_live(gateway)) else { continue };
         let holders: Vec<_> = (load.silent_services.iter())
-            .filter_map(|id| Some((*id, map.services.get(id)?.get_holder()?)))
+            .filter_map(|id| map.services.get(id))
+            .filter_map(|service| Some((service, service.get_holder()?)))
             .collect();
-        let hosts: BTreeSet<_> = holders.iter().map(|(_, holder)| &holder.host).collect();
-        let is_host_fault = hosts.len() <= (map.cluster.hosts.len() / 2).max(1);
-        for (service_id, holder) in holders {
+        let is_minority = |has_agent| {
+            let holders = holders.iter().filter(|(service, _)| service.has_agent() == has_agent);
+            let hosts: BTreeSet<_> = holders.map(|(_, holder)| &holder.host).collect();
+            hosts.len() <= 1 || hosts.len() <= count_hosts(observation, group, has_agent) / 2
+        };
+        let is_host_fault = is_minority(true) && is_minority(false);
+        for (service, holder) in holders {
             let report = Report { holder, gateways: Vec::new(), is_host_fault };
-            let report = reports.entry(service_id).or_insert(report);
+            let report = reports.entry(service.id()).or_insert(report);
             report.gateways.push(gateway);
             report.is_host_fault |= is_host_fault;
         }
     }
     reports
+}
+
+/// Counts the agents or, without `has_agent`, also the host labels of the holders that joined `group`.
+fn count_hosts(Observation { map, .. }: Observation, group: &str, has_agent: bool) -> usize {
+    let services = map.index.unsupervised.iter().map(|id| &map.services[id]);
+    let labels: BTreeSet<_> = services
+        .filter(|service| !has_agent && !service.has_agent() && service.spec.group_name() == group)
+        .filter_map(|service| Some(&service.get_holder()?.host))
+        .collect();
+    map.cluster.hosts.len() + labels.len()
 }
 
 /// The move of a hung holder would occupy budgets and never finish. Only a running event loop

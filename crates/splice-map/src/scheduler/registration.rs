@@ -21,6 +21,8 @@ struct Attempts {
     first_at_ms: u64,
     last_at_ms: u64,
     has_queried_links: bool,
+    /// When a live holder was last unable to answer the query for its links.
+    unanswerable_at_ms: Option<u64>,
 }
 
 /// What the leader knows of a registered process that another would replace.
@@ -62,12 +64,18 @@ impl Scheduler {
             _ => return Ok(()),
         };
         let Some(predecessor) = predecessor else { return Ok(()) };
-        let first = Attempts { first_at_ms: now_ms, last_at_ms: now_ms, has_queried_links: false };
+        let first = Attempts {
+            first_at_ms: now_ms,
+            last_at_ms: now_ms,
+            has_queried_links: false,
+            unanswerable_at_ms: None,
+        };
         let attempts = self.monitors.registrations.0.entry(node.clone()).or_insert(first);
         attempts.last_at_ms = now_ms;
         let is_heard =
             predecessor.heard_at_ms >= Some(attempts.first_at_ms + IN_FLIGHT_ALLOWANCE_MS);
-        if !is_heard && !observation.has_elapsed(attempts.first_at_ms, predecessor.timeout_ms) {
+        let started_at_ms = attempts.unanswerable_at_ms.unwrap_or(attempts.first_at_ms);
+        if !is_heard && !observation.has_elapsed(started_at_ms, predecessor.timeout_ms) {
             let message = format!("control is checking whether another process runs as {subject}");
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
@@ -90,9 +98,12 @@ impl PendingRegistrations {
         let timeout_ms = observation.config.node_timeout_ms;
         self.0.retain(|_, attempts| observation.is_recent(attempts.last_at_ms, timeout_ms));
         for (node, attempts) in &mut self.0 {
-            if let Node::Gateway(name) = node
-                && let Ok((group, _)) = observation.map.cluster.get_gateway(name)
-                && !observation.is_recent(attempts.first_at_ms, IN_FLIGHT_ALLOWANCE_MS)
+            let Node::Gateway(name) = node else { continue };
+            let Ok((group, _)) = observation.map.cluster.get_gateway(name) else { continue };
+            if observation.has_live_disconnected_holder(group) {
+                attempts.unanswerable_at_ms = Some(observation.now_ms);
+            }
+            if !observation.is_recent(attempts.first_at_ms, IN_FLIGHT_ALLOWANCE_MS)
                 && !std::mem::replace(&mut attempts.has_queried_links, true)
             {
                 decisions.push(RecoveryStep::QueryLinks { group: group.to_owned() }.into());
@@ -107,13 +118,17 @@ fn find_gateway(
     name: &str,
     registration: &GatewayRegistration,
 ) -> Option<Predecessor> {
-    let (_, gateway) = observation.map.cluster.get_gateway(name).ok()?;
+    let (group, gateway) = observation.map.cluster.get_gateway(name).ok()?;
+    // The other gateways need this time to find out whether such a holder is alive.
+    let disconnected_service = observation.iter_disconnected_services(group).next();
+    let holder_timeout_ms =
+        disconnected_service.map_or(0, |_| observation.config.holder_timeout_ms);
     // The clone of a disk has an equal lock, but another kernel.
     let holds_lock = gateway.lock_id == registration.lock_id
         && gateway.machine_id.is_none_or(|id| Some(id) == registration.machine_id);
     (!holds_lock && !gateway.is_stopped).then(|| Predecessor {
         heard_at_ms: observation.get_gateway_heard_at_ms(gateway),
-        timeout_ms: IN_FLIGHT_ALLOWANCE_MS + observation.config.node_timeout_ms,
+        timeout_ms: IN_FLIGHT_ALLOWANCE_MS + observation.config.node_timeout_ms + holder_timeout_ms,
         has_live_instance: false,
     })
 }

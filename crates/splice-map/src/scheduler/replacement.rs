@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use splice_api::AddressPool;
 
-use super::{Observation, admission::is_launch_due};
+use super::{Observation, admission::is_launch_due, loss::has_recent_heartbeat};
 use crate::{
     Decision, RecoveryStep,
     service::{InstanceRecord, ServiceRecord},
@@ -50,7 +50,7 @@ impl<'a> ReplacementCapacity<'a> {
         let (observation, cluster) = (self.observation, &self.observation.map.cluster);
         let successor = service.get_successor();
         if !service.has_agent() {
-            return successor.is_some() || observation.has_standby(service);
+            return observation.has_external_replacement(service);
         }
         // The fence stops a target, and its agent then frees what the replacement needs.
         if successor.is_some_and(|target| observation.is_host_healthy(&target.host)) {
@@ -79,15 +79,25 @@ impl<'a> Observation<'a> {
         self.map.cluster.hosts.iter().filter(move |(name, _)| self.is_host_healthy(name))
     }
 
-    /// Returns whether a start on the host is likely to succeed. A host that has missed half of its
-    /// timeout may be falling silent too.
+    /// Returns whether a start on the host is likely to succeed.
     fn is_host_healthy(&self, name: &str) -> bool {
+        self.is_host_available(name)
+            && self.map.cluster.hosts[name].health.get_quarantine_reason(self.now_ms).is_none()
+    }
+
+    /// A host that has missed half of its timeout may be falling silent too.
+    pub fn is_host_available(&self, name: &str) -> bool {
         let record = self.map.cluster.hosts.get(name);
         record.zip(self.heartbeats.agents.get(name)).is_some_and(|(host, received)| {
-            self.is_recent(received.at_ms, self.config.node_timeout_ms / 2)
-                && !host.is_cordoned
-                && host.health.get_quarantine_reason(self.now_ms).is_none()
+            self.is_recent(received.at_ms, self.config.node_timeout_ms / 2) && !host.is_cordoned
         })
+    }
+
+    /// Returns whether `service` has no agents, and control hears its target or a standby.
+    pub fn has_external_replacement(&self, service: &ServiceRecord) -> bool {
+        !service.has_agent()
+            && (self.has_standby(service)
+                || service.get_successor().is_some_and(|it| has_recent_heartbeat(*self, it)))
     }
 
     /// Returns whether an instance is asking to join `service`.

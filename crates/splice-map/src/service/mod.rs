@@ -167,6 +167,7 @@ impl ServiceRecord {
         self.instances.iter().find(|instance| {
             instance.directive == Directive::Run
                 && !self.is_holder(instance.id())
+                && self.recovery.probe_id != Some(instance.id())
                 && !self.is_any_replica(instance.id())
         })
     }

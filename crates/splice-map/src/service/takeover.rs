@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::{Directive, MoveOutcome};
+use splice_api::{AddressPolicy, Directive, MoveOutcome};
 use splice_proto::id::{Epoch, InstanceId, MapVersion};
 
-use super::{InstanceRecord, MoveRecord, ServiceRecord};
+use super::{InstanceRecord, Location, MoveRecord, ServiceRecord};
 use crate::{
-    Since2,
+    Since2, Since4,
     state::{Cluster, GatewayRecord},
 };
 
@@ -48,6 +48,9 @@ pub(crate) struct Recovery {
     /// The service has finished, so the end of its generation deletes it.
     #[serde(with = "As::<Since2>")]
     pub is_finished: bool,
+    /// The instance that tests a quarantined host while the holder is missing. It never activates.
+    #[serde(with = "As::<Since4>")]
+    pub probe_id: Option<InstanceId>,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -261,7 +264,30 @@ impl ServiceRecord {
             && ((self.is_deleted && self.ownership.is_fenced()) || !instance.may_be_active)
     }
 
+    pub fn get_probe(&self) -> Option<&InstanceRecord> {
+        self.get_instance(self.recovery.probe_id?)
+    }
+
+    /// Starts a probe on `host`, in place of any earlier one.
+    pub fn launch_probe(&mut self, host: &str, cluster: &mut Cluster) {
+        self.stop_probe();
+        if self.recovery.is_holder_missing() {
+            let placement = self.add_instance(Location::Host(host), AddressPolicy::Random, cluster);
+            self.recovery.probe_id = placement.map(|it| it.instance_id);
+        }
+    }
+
+    fn stop_probe(&mut self) {
+        if let Some(probe_id) = self.recovery.probe_id.take() {
+            self.deactivate_instance(probe_id, Directive::Stop);
+        }
+    }
+
     pub(super) fn advance_takeover(&mut self, cluster: &mut Cluster) {
+        if !self.recovery.is_holder_missing() || self.get_probe().is_none_or(|it| it.pid.is_some())
+        {
+            self.stop_probe();
+        }
         if let Some(reason) = self.recovery.holder_loss.clone()
             && self.promote_replica(&reason, cluster).is_none()
         {

@@ -1,8 +1,10 @@
 //! What recent starts, moves and power-offs have shown about a host.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_proto::id::MapVersion;
+use splice_proto::id::{InstanceId, MapVersion};
 
 use super::Cluster;
 use crate::Since3;
@@ -86,5 +88,20 @@ impl Cluster {
             let reason = format!("service {service_name} failed to start on it, but not on {host}");
             self.quarantine_host(failed_host, reason);
         }
+    }
+}
+
+/// Silence that leaders have observed in periods that began with an election or a pause.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObservedSilences {
+    /// Of the agents that are not yet marked silent.
+    pub(crate) hosts_ms: BTreeMap<String, u64>,
+    /// Counts only the time in which every other condition of a takeover held.
+    pub(crate) holders_ms: BTreeMap<InstanceId, u64>,
+}
+
+impl ObservedSilences {
+    pub(crate) fn get_host_silence_ms(&self, name: &str) -> u64 {
+        self.hosts_ms.get(name).copied().unwrap_or(0)
     }
 }

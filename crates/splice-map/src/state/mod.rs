@@ -27,7 +27,6 @@ use splice_proto::{
     route::GatewayRoster,
 };
 
-pub use self::keys::{KeyRegistry, KeyUse};
 pub(crate) use self::{
     adoption::{Adoption, iter_placements},
     allocator::Allocator,
@@ -35,6 +34,10 @@ pub(crate) use self::{
     history::{CommandDigest, History},
     host_health::HostHealth,
     operations::{OperationWatch, count_failure},
+};
+pub use self::{
+    host_health::ObservedSilences,
+    keys::{KeyRegistry, KeyUse},
 };
 use crate::{FormatVersion, Since2, Since3, Stored, Topic};
 
@@ -82,6 +85,8 @@ pub(crate) struct Cluster {
     /// The digests of replaced programs that have failed a trial, and passed none since.
     #[serde(with = "As::<Since3>")]
     pub failed_programs: BTreeSet<u64>,
+    #[serde(with = "As::<crate::Since4>")]
+    pub observed_silences: ObservedSilences,
     /// The hosts whose registration is that of a backup. Their agents must register again.
     #[serde(with = "As::<crate::Since4>")]
     pub restored_hosts: BTreeSet<String>,

@@ -183,3 +183,87 @@ fn agents_of_one_dead_machine_are_not_an_outage() {
     fleet.run_for(6_600);
     assert_eq!(fleet.count_takeovers(), 3);
 }
+
+#[test]
+fn flapping_gateway_does_not_defer_a_takeover_indefinitely() {
+    let mut fleet = Fleet::with_service();
+    for _ in 0..4 {
+        fleet.silence_nodes(&["h0", "g1"]);
+        fleet.run_for(4_000);
+        fleet.silence_nodes(&["h0"]);
+        fleet.run_for(2_000);
+    }
+    assert_eq!(fleet.count_takeovers(), 1);
+}
+
+/// Runs for about `duration_ms`, with a pause of the leader after each `period_ms`.
+fn run_with_pauses(fleet: &mut Fleet, period_ms: u64, has_elections: bool, duration_ms: u64) {
+    for _ in 0..duration_ms / (period_ms + 1_100) {
+        fleet.now_ms += 1_100;
+        if has_elections {
+            fleet.replace_leader();
+        }
+        fleet.run_for(period_ms);
+    }
+}
+
+#[test]
+fn pausing_leader_replaces_a_dead_holder_but_not_one_that_is_heard_at_times() {
+    for (period_ms, has_elections) in [(1_500, false), (1_500, true), (2_700, true)] {
+        let mut fleet = Fleet::with_service();
+        fleet.silence_nodes(&["h0"]);
+        for _ in 0..10 {
+            for heard in [&[][..], &["s0"]] {
+                fleet.report_reachability("g0", heard, &[]);
+                run_with_pauses(&mut fleet, period_ms, has_elections, 4_000);
+            }
+        }
+        assert_eq!(fleet.count_takeovers(), 0);
+        fleet.gateway_loads.clear();
+        run_with_pauses(&mut fleet, period_ms, has_elections, 30_000);
+        assert_eq!(fleet.count_takeovers(), 1, "{period_ms} ms, elections: {has_elections}");
+    }
+}
+
+#[test]
+fn quarantined_host_replaces_a_holder_only_if_the_service_starts_there() {
+    for can_start in [true, false] {
+        let mut fleet = Fleet::with_service();
+        fleet.request_move(build_move("s0"));
+        fleet.tick();
+        let failed = fleet.get_service("s0").target.unwrap();
+        fleet.report_exit(failed.instance_id);
+        fleet.run_until_idle();
+        fleet.apply(Command::CordonHost { name: "h0".into(), is_cordoned: true }).unwrap();
+        let holder = fleet.get_holder("s0");
+        fleet.silence_nodes(&[&holder.host]);
+        for _ in 0..if can_start { 7_000 } else { 25_000 } / TICK_MS {
+            fleet.tick();
+            for (host, instance) in fleet.list_instances() {
+                if host == failed.host && !can_start {
+                    fleet.report_exit(instance.instance_id);
+                }
+            }
+            fleet.step_instances();
+        }
+        fleet.silence_nodes(&[]);
+        fleet.run_for(1_000);
+        assert_eq!(fleet.get_holder("s0").host, if can_start { failed.host } else { holder.host });
+        assert_eq!(fleet.list_instances().len(), 1);
+    }
+}
+
+#[test]
+fn gateway_does_not_expire_while_control_cannot_query_a_live_holder() {
+    let config = SchedulerConfig { gateway_removal_timeout_ms: 9_000, ..Default::default() };
+    let mut fleet = Fleet::with_hosts(3, config);
+    fleet.create_services(1, Some("h0"));
+    fleet.silence_nodes(&["h0", "g1"]);
+    fleet.report_reachability("g0", &["s0"], &[]);
+    fleet.run_for(30_000);
+    fleet.silence_nodes(&["g1"]);
+    fleet.run_for(3_000);
+    assert_eq!(fleet.get_status().gateways.len(), 2);
+    fleet.run_for(6_500);
+    assert_eq!(fleet.get_status().gateways.len(), 1);
+}

@@ -53,3 +53,20 @@ fn agent_on_another_machine_is_refused_while_a_holder_of_the_host_serves() {
     assert_eq!(attempt_registration(&mut fleet, &build_agent(2, 1)).0, Err(ErrorCode::Conflict));
     assert_eq!(attempt_registration(&mut fleet, &build_agent(1, 2)).0, Ok(()));
 }
+
+#[test]
+fn duplicate_gateway_waits_while_control_cannot_query_a_live_holder() {
+    let (mut fleet, duplicate) = (Fleet::with_service(), build_gateway(2, 2));
+    fleet.silence_nodes(&["h0", "g0"]);
+    for elapsed_ms in (0..20_000).step_by(TICK_MS as usize) {
+        if elapsed_ms == 5_000 {
+            fleet.report_reachability("g1", &["s0"], &[]);
+        }
+        let result = fleet.scheduler.check_registration(&fleet.map, &duplicate, fleet.now_ms);
+        assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+        fleet.step();
+    }
+    fleet.silence_nodes(&["g0"]);
+    let (result, duration_ms) = attempt_registration(&mut fleet, &duplicate);
+    assert!(result.is_ok() && duration_ms >= 2_500, "{result:?} after {duration_ms} ms");
+}
