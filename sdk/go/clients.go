@@ -198,6 +198,9 @@ func (i *instance) callHandler(event frame.Frame) error {
 	case frame.Close:
 		return callWithJSON(service.HandleClose, stream, payload)
 	case frame.Writable:
+		if len(payload) > 0 && i.handleOutputStop != nil {
+			i.handleOutputStop(stream)
+		}
 		return callWithID(service.HandleWritable, stream)
 	case frame.StreamStatus:
 		return callWithJSON(service.HandleStatus, stream, payload)

@@ -165,3 +165,19 @@ func TestSnapshotRestartsNoWaitThatHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteFailsOnceTheClientHasStoppedReading(t *testing.T) {
+	r := startRecorder(t, func(r *recorder) {
+		r.Service, _ = splice.ConnServer[int]{Split: bufio.ScanLines, Handle: func(conn *splice.Conn[int]) {
+			conn.Read(make([]byte, 1))
+			if _, err := conn.Write([]byte("reply")); err != nil {
+				r.recordCall("failed")
+			}
+			r.recordCall("returned")
+		}}.CreateService(r.context)
+	})
+	r.sendEvent(frame.Open, 1, "{}")
+	r.sendEvent(frame.Writable, 1, "\x01")
+	r.sendEvent(frame.Data, 1, "\n")
+	r.expectCalls(t, "failed")
+}

@@ -63,7 +63,8 @@ type Conn[ConnState any] struct {
 	// readSites identifies the call stacks of the first reads.
 	readSites map[[8]uintptr]bool
 
-	writeDeadline time.Time
+	writeDeadline   time.Time
+	isOutputStopped bool
 	// unconfirmedBytes may still be in the sidecar's backlog. A Writable event will confirm
 	// requestedBytes of them.
 	unconfirmedBytes, requestedBytes int
@@ -175,6 +176,8 @@ func (c *Conn[_]) waitForSpace() error {
 		switch {
 		case c.record.IsClosed:
 			return net.ErrClosed
+		case c.isOutputStopped:
+			return io.ErrClosedPipe
 		case i.phase == stopped:
 			return ErrNotActive
 		case !deadline.IsZero() && !time.Now().Before(deadline):

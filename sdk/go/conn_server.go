@@ -88,6 +88,11 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 	}
 	t := &connTable[ConnState]{server: s, checks: checks, context: context, conns: map[StreamID]*Conn[ConnState]{}}
 	t.checks.history.idleNames = map[string]bool{}
+	context.instance.handleOutputStop = func(stream StreamID) {
+		if conn := t.conns[stream]; conn != nil {
+			conn.isOutputStopped = true
+		}
+	}
 	if checks.isEnabled {
 		context.instance.settleWork = t.settleGoroutines
 	}

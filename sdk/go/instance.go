@@ -104,6 +104,8 @@ type instance struct {
 	restoreError error
 	// settleWork, if set, waits in the pause for work that has no hold.
 	settleWork func(*move) error
+	// handleOutputStop, if set, learns that a QUIC client has stopped reading a stream.
+	handleOutputStop func(StreamID)
 }
 
 func (i *instance) sendHello() {
