@@ -22,8 +22,14 @@ def create_http_server(cluster: Cluster, name: str, url: str) -> None:
     cluster.run_command("service", "create", name, f"--listen={url}", "--", *command)
 
 
-def open_socket(cluster: Cluster, scheme: str, port: int, server_name: str) -> socket.socket:
-    connection = socket.create_connection((cluster.gateways[0].public_ip, port), TIMEOUT_S)
+def open_socket(
+    cluster: Cluster, scheme: str, port: int, server_name: str, receive_buffer_bytes: int = 0
+) -> socket.socket:
+    connection = socket.socket()
+    connection.settimeout(TIMEOUT_S)
+    if receive_buffer_bytes:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
+    connection.connect((cluster.gateways[0].public_ip, port))
     if scheme == "ws":
         return connection
     context = cluster.create_tls_context()

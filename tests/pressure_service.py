@@ -17,7 +17,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "sdk/python/src"
 
 from splice_sdk import CloseReason, Context, Message, Service, run
 
-# The smallest message that the backlogs of its recipients share.
+# The backlogs of its recipients share a message of this size.
 BROADCAST_BYTES = 256
 
 
@@ -67,7 +67,10 @@ class PressureService(Service):
     def send_broadcasts(self, message_count: int) -> None:
         streams = [stream for stream, name in self.state.commands.items() if name == "subscribe"]
         for _ in range(message_count):
-            self.context.broadcast(streams, build_broadcast(self.state.broadcast_count))
+            # Consecutive broadcasts to one set of recipients would share their backlog entries.
+            split_index = self.state.broadcast_count % 2
+            for recipients in (streams[:split_index], streams[split_index:]):
+                self.context.broadcast(recipients, build_broadcast(self.state.broadcast_count))
             self.state.broadcast_count += 1
 
     def handle_writable(self, stream: int) -> None:

@@ -1,5 +1,6 @@
 """Unmodified servers behind `splice sidecar --forward`."""
 
+import contextlib
 import itertools
 import shlex
 import shutil
@@ -13,6 +14,7 @@ import pytest
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster, run_splice, wait_until
+from named_http_client import read_response
 from payload import generate_payload
 from quic_client import QuicClient
 from sidecar_commands import build_node_command, wrap_in_sidecar
@@ -46,6 +48,19 @@ while not output_file.exists():
     time.sleep(0.02)
 output_file.write_bytes(listener.accept()[0].makefile("rb").read())
 signal.pause()
+"""
+# Closes with unread input, which makes the kernel send a reset after the response.
+REFUSING_SERVER = """
+import os, socket, time
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+while True:
+    with listener.accept()[0] as client:
+        client.recv(1)
+        time.sleep(0.1)
+        client.sendall(b"HTTP/1.1 401 No\\r\\nContent-Length: 50000\\r\\n\\r\\n" + bytes(50000))
+"""
+ECHO_SERVER = """
+require("net").createServer((it) => it.on("error", () => {}).pipe(it)).listen(process.env.PORT);
 """
 
 
@@ -193,3 +208,28 @@ def test_template_leaves_the_port_placeholder_to_the_sidecar(
     service = cluster.run_json("service", "create", f"{name}-1", f"--template={name}")
     assert service["command"][-1] == command[-1]
     assert service["holder"] is not None
+
+
+def test_response_precedes_the_reset_of_a_refused_upload(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", REFUSING_SERVER]
+    address = create_forwarded_service(cluster, "refusing", "ws", command)
+    with socket.create_connection(address, TIMEOUT_S) as client, client.makefile("rb") as reader:
+        client.sendall(b"POST / HTTP/1.1\r\nContent-Length: 20000000\r\n\r\n" + bytes(20_000_000))
+        assert read_response(reader) == (401, "\0" * 50_000)
+
+
+def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:
+    command = wrap_in_sidecar(["node", "--eval", ECHO_SERVER], "--forward=127.0.0.1:0")
+    ports = cluster.create_service("crowded", "tcp", command=["prlimit", "--nofile=200", *command])
+    address = cluster.gateways[0].public_ip, ports["tcp"]
+    with contextlib.ExitStack() as stack:
+        clients = []
+        with contextlib.suppress(ConnectionError):
+            while len(clients) < 200:
+                clients.append(stack.enter_context(socket.create_connection(address, TIMEOUT_S)))
+                clients[-1].sendall(b"a")
+                assert clients[-1].recv(1) == b"a"
+        assert 100 < len(clients) < 150
+        cluster.run_command("readdress", "crowded")
+        clients[0].sendall(b"b")
+        assert clients[0].recv(1) == b"b"

@@ -13,6 +13,7 @@ from cluster import LEDGER_COMMAND, wait_until
 from lab import Lab, run_lab
 from pressure import raise_descriptor_limit
 from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, ScriptedEndpoint, check_echo
+from sidecar_commands import wrap_in_sidecar
 
 FLOW_TIMEOUT_S = 3
 FORGETFUL_FIREWALL = f"""
@@ -61,6 +62,24 @@ def test_thousands_of_public_addresses_share_one_socket(network: Lab) -> None:
                 assert client.makefile().readline().split()[3] == f"anyip-{index // group_size}"
         with pytest.raises(ConnectionResetError):
             socket.create_connection(("198.19.200.1", port), SOCKET_TIMEOUT_S).recv(1)
+
+
+def test_forwarded_server_does_not_take_remote_clients_for_local_ones(network: Lab) -> None:
+    source = 'net.createServer((it) => it.on("data", () => it.write(`${it.remoteAddress}\\n`)))'
+    server = ["node", "--eval", source + '.listen(process.env.PORT, "0.0.0.0")']
+    command = wrap_in_sidecar(server, "--forward=127.0.0.1:0")
+    address = (
+        network.gateways[0].public_ip,
+        network.create_service("peer", "tcp", command=command)["tcp"],
+    )
+    with network.enter_namespace("clients-1"):
+        client = socket.create_connection(address, SOCKET_TIMEOUT_S)
+    with client, client.makefile() as reader:
+        for _ in range(2):
+            client.sendall(b"?")
+            assert not ipaddress.ip_address(reader.readline().strip()).is_loopback
+            network.run_command("readdress", "peer")
+    network.run_command("service", "delete", "peer")
 
 
 def test_keepalive_holds_idle_flows_and_frees_vanished_clients(network: Lab) -> None:

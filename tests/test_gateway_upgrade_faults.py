@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import socket
+import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -190,3 +191,19 @@ def test_predecessor_ends_with_its_successor(
             await check_request()
 
     asyncio.run(run_clients())
+
+
+def test_session_resumes_after_an_upgrade_without_control(
+    cluster: Cluster, upgrader: Upgrader
+) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    with endpoint.connect("echo", "tls") as client:
+        check_echo(client)
+        assert isinstance(client, ssl.SSLSocket)
+        session = client.session
+    cluster.control_nodes[0].kill()
+    upgrader.upgrade_gateway()
+    with endpoint.tls_context.wrap_socket(
+        endpoint.open_socket("tls"), server_hostname="localhost", session=session
+    ) as client:
+        assert client.session_reused

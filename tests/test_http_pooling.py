@@ -18,7 +18,7 @@ MAX_HANDSHAKE_COUNT = 8
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    settings = ["worker_count=1", "timeouts.shutdown_ms=60000", "timeouts.link_ms=60000"]
+    settings = ["worker_count=2", "timeouts.shutdown_ms=60000", "timeouts.link_ms=60000"]
     settings.append(f"limits.max_handshakes={MAX_HANDSHAKE_COUNT}")
     options = ["--gateways=1", "--control-nodes=1", *(f"--set=gateway.{it}" for it in settings)]
     with run_dev_cluster(tmp_path_factory.mktemp("cluster"), *options) as running_cluster:
@@ -58,12 +58,13 @@ def test_rejection_follows_a_response_that_fills_the_send_buffer(
 ) -> None:
     with ExitStack() as stack:
         readers = []
-        for length in range(100_000, 400_000, 6000):
-            client = stack.enter_context(open_socket(cluster, scheme, ports[scheme], "a.test"))
+        for length in range(100_000, 400_000, 4000):
+            client = stack.enter_context(
+                open_socket(cluster, scheme, ports[scheme], "a.test", 64 << 10)
+            )
             client.sendall(build_request(f"/zeros/{length}") + build_request("/", "unknown.test"))
             readers.append(stack.enter_context(client.makefile("rb")))
-            readers[-1].peek(1)
-        time.sleep(1)
+        time.sleep(2)
         for reader in readers:
             assert [read_response(reader)[0] for _ in range(2)] == [200, 404]
 
@@ -87,8 +88,9 @@ def test_unfinished_handshakes_displace_no_request(cluster: Cluster, ports: dict
     hello = output.read()
     with open_socket(cluster, "wss", ports["wss"], "a.test") as client, ExitStack() as stack:
         assert fetch_status(client, "/") == 200
-        client.sendall(b"GET /" + b"x" * 3000)
-        for _ in range(4 * MAX_HANDSHAKE_COUNT):
+        for index in range(8 * MAX_HANDSHAKE_COUNT):
+            if index == 4 * MAX_HANDSHAKE_COUNT:
+                client.sendall(b"GET /" + b"x" * 3000)
             with suppress(ConnectionError):
                 stack.enter_context(open_socket(cluster, "ws", ports["wss"], "")).sendall(hello)
             time.sleep(0.01)
@@ -134,8 +136,14 @@ def test_shutdown_answers_a_request_that_arrives_during_its_flush(
     pid = cluster.get_holder("wss")["pid"]
     with ExitStack() as stack:
         clients = [stack.enter_context(open_socket(cluster, *it, "a.test")) for it in ports.items()]
-        assert [fetch_status(client, "/") for client in clients] == [200, 200]
-        wait_until(lambda: not cluster.gateways[0].read_gateway_metric("connections"), "the closes")
+        # Overlapping first requests put the two services on different workers.
+        clients[0].sendall(build_request("/slow"))
+        wait_until(lambda: cluster.gateways[0].read_gateway_metric("links"), "the first link")
+        assert fetch_status(clients[1], "/") == 200
+        reader = stack.enter_context(clients[0].makefile("rb"))
+        assert read_response(reader)[0] == 200
+        assert fetch_status(clients[1], "/") == 200
+        time.sleep(0.02)
         os.kill(pid, signal.SIGSTOP)
         stack.callback(os.kill, pid, signal.SIGCONT)
         os.kill(cluster.gateways[0].pid, signal.SIGTERM)
@@ -145,4 +153,4 @@ def test_shutdown_answers_a_request_that_arrives_during_its_flush(
             clients[0].sendall(build_request("/slow"))
             time.sleep(0.5)
             os.kill(pid, signal.SIGCONT)
-            assert read_response(stack.enter_context(clients[0].makefile("rb")))[0] == 200
+            assert read_response(reader)[0] == 200

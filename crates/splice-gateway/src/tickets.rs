@@ -12,6 +12,7 @@ use aws_lc_rs::{
 };
 use parking_lot::RwLock;
 use rustls::server::ProducesTickets;
+use serde::{Deserialize, Serialize};
 use splice_api::{TICKET_KEY_PERIOD, TicketKeys, path};
 use splice_client::ControlClient;
 
@@ -29,12 +30,35 @@ pub(crate) struct Ticketer(RwLock<Vec<TicketKey>>);
 struct TicketKey {
     name: [u8; KEY_NAME_LEN],
     key: LessSafeKey,
+    secret: [u8; 32],
     added_at: Instant,
     /// Otherwise the gateway drew it, because control had none to give.
     is_shared: bool,
 }
 
+/// A key on its way to a successor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TicketKeyState {
+    secret: [u8; 32],
+    age: Duration,
+    is_shared: bool,
+}
+
 impl Ticketer {
+    pub(crate) fn export_keys(&self) -> Vec<TicketKeyState> {
+        let export_key = |&TicketKey { secret, added_at, is_shared, .. }: &TicketKey| {
+            TicketKeyState { secret, age: added_at.elapsed(), is_shared }
+        };
+        self.0.read().iter().map(export_key).collect()
+    }
+
+    /// Adds a predecessor's keys. Control forgets those of an earlier leader.
+    pub(crate) fn import_keys(&self, states: &[TicketKeyState]) {
+        let import_key =
+            |it: &TicketKeyState| TicketKey::new(&it.secret, Instant::now() - it.age, it.is_shared);
+        self.0.write().splice(..0, states.iter().map(import_key));
+    }
+
     /// Follows the group's keys. It never returns.
     pub(crate) async fn fetch_keys_periodically(self: Arc<Self>, client: ControlClient) {
         loop {
@@ -72,7 +96,7 @@ impl TicketKey {
     fn new(secret: &[u8; 32], added_at: Instant, is_shared: bool) -> Self {
         let name = *digest(&SHA256, secret).as_ref().first_chunk().expect("a hash has 32 bytes");
         let key = UnboundKey::new(&AES_256_GCM, secret).expect("the secret has the key's length");
-        Self { name, key: LessSafeKey::new(key), added_at, is_shared }
+        Self { name, key: LessSafeKey::new(key), secret: *secret, added_at, is_shared }
     }
 }
 

@@ -228,8 +228,11 @@ impl Exchange {
 
     /// Returns whether both the request and the response have ended.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_request_complete()
-            && matches!(&self.response, Response::Body(body) if body.is_complete())
+        self.is_request_complete() && self.is_response_complete()
+    }
+
+    pub(crate) fn is_response_complete(&self) -> bool {
+        matches!(&self.response, Response::Body(body) if body.is_complete())
     }
 
     /// Returns whether the connection is ready for another request.

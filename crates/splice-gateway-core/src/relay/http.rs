@@ -50,6 +50,9 @@ impl TcpRelay {
             Output::Aborted(_) if exchange.is_complete() => {
                 (self.relay.input, self.relay.output) = (Input::Ended, Output::Finishing);
             }
+            Output::Aborted(_) if exchange.is_response_complete() => {
+                (self.relay.input, self.relay.output) = (Input::Stopped, Output::Finishing);
+            }
             Output::Finishing if self.relay.input != Input::Ended => {
                 heads
                     .extend(exchange.take_rejection(&Rejection::ServiceFailed).unwrap_or_default());

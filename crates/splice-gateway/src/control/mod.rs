@@ -110,7 +110,7 @@ pub(crate) async fn run_control_thread(
         data_path.config.control_addresses.clone(),
         &data_path.config.data_directory,
     );
-    tokio::spawn(ticketer.fetch_keys_periodically(client.clone()));
+    tokio::spawn(ticketer.clone().fetch_keys_periodically(client.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
     let session = Session::new(
         data_path.clone(),
@@ -118,6 +118,7 @@ pub(crate) async fn run_control_thread(
         readiness,
         authority.clone(),
         certificates.clone(),
+        ticketer,
     );
     if let Some(upgrade) = &upgrade {
         upgrade

@@ -31,8 +31,8 @@ use super::{
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
 };
 use crate::{
-    certificates::Certificates, data_path::DataPath, dns::Authority, upgrade::messages::Directive,
-    worker::Message,
+    certificates::Certificates, data_path::DataPath, dns::Authority, tickets::Ticketer,
+    upgrade::messages::Directive, worker::Message,
 };
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -62,6 +62,7 @@ pub(super) struct Session {
     pub(super) predecessors: Predecessors,
     authority: Arc<Authority>,
     certificates: Arc<Certificates>,
+    ticketer: Arc<Ticketer>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
     /// The latest registration.
@@ -80,6 +81,7 @@ impl Session {
         readiness: Readiness,
         authority: Arc<Authority>,
         certificates: Arc<Certificates>,
+        ticketer: Arc<Ticketer>,
     ) -> Self {
         let DataPath { config, admission, directory, balancer, tcp, quic, .. } = &*data_path;
         Self {
@@ -93,6 +95,7 @@ impl Session {
             )),
             authority,
             certificates,
+            ticketer,
             predecessors: Predecessors::new(data_path.clone()),
             data_path,
             client,
@@ -223,7 +226,10 @@ impl Session {
         let build_time = Instant::now();
         let result = client.post(path::GATEWAY_HEARTBEAT).json(heartbeat).send::<()>().await;
         match &result {
-            Ok(()) => self.services.borrow_mut().confirm_heartbeat(build_time),
+            Ok(()) => {
+                self.services.borrow_mut().confirm_heartbeat(build_time);
+                self.authority.confirm_round_trip(build_time);
+            }
             Err(error) => tracing::debug!(%error, "cannot send a heartbeat"),
         }
         result.is_ok()

@@ -39,7 +39,10 @@ use crate::config::Config;
 const MAX_QUERY_BYTES: usize = 4096;
 /// Bounds the descriptors that DNS takes from clients and links. A further connection
 /// displaces the oldest, so that idle ones block no query.
-const MAX_TCP_CONNECTIONS: usize = 16;
+const MAX_TCP_CONNECTIONS: usize = 1024;
+const MIN_TCP_CONNECTIONS: usize = 16;
+/// Within those bounds, each listener may use this fraction of the process's descriptors.
+const DESCRIPTOR_SHARE_DIVISOR: u64 = 128;
 const TCP_CONNECTION_LIFETIME: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -57,11 +60,14 @@ pub(crate) async fn serve_dns(sockets: Vec<Sockets>, authority: Arc<Authority>) 
     if sockets.is_empty() {
         return std::future::pending().await;
     }
+    let descriptor_share = splice_node::raise_descriptor_limit() / DESCRIPTOR_SHARE_DIVISOR;
+    let connection_limit =
+        (descriptor_share as usize).clamp(MIN_TCP_CONNECTIONS, MAX_TCP_CONNECTIONS);
     let (mut sender, result) = oneshot::channel();
     thread::Builder::new().name("dns".into()).spawn(move || {
         let serve = async {
             tokio::select! {
-                result = try_join_all(sockets.into_iter().map(|it| serve_sockets(it, &authority))) => result.map(drop),
+                result = try_join_all(sockets.into_iter().map(|it| serve_sockets(it, &authority, connection_limit))) => result.map(drop),
                 () = sender.closed() => Ok(()),
             }
         };
@@ -72,12 +78,19 @@ pub(crate) async fn serve_dns(sockets: Vec<Sockets>, authority: Arc<Authority>) 
     result.await?.context("cannot serve DNS")
 }
 
-async fn serve_sockets((socket, listener): Sockets, authority: &Arc<Authority>) -> io::Result<()> {
+async fn serve_sockets(
+    (socket, listener): Sockets,
+    authority: &Arc<Authority>,
+    connection_limit: usize,
+) -> io::Result<()> {
     socket.set_nonblocking(true)?;
     listener.set_nonblocking(true)?;
     let state = create_udp_state(&socket)?;
     let (socket, listener) = (UdpSocket::from_std(socket)?, TcpListener::from_std(listener)?);
-    tokio::join!(serve_datagrams(&socket, &state, authority), serve_listener(listener, authority));
+    tokio::join!(
+        serve_datagrams(&socket, &state, authority),
+        serve_listener(listener, authority, connection_limit)
+    );
     Ok(())
 }
 
@@ -100,7 +113,11 @@ async fn serve_datagrams(socket: &UdpSocket, state: &UdpSocketState, authority: 
     }
 }
 
-async fn serve_listener(listener: TcpListener, authority: &Arc<Authority>) {
+async fn serve_listener(
+    listener: TcpListener,
+    authority: &Arc<Authority>,
+    connection_limit: usize,
+) {
     let mut tasks = VecDeque::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -110,7 +127,7 @@ async fn serve_listener(listener: TcpListener, authority: &Arc<Authority>) {
         let connection = serve_connection(stream, authority.clone());
         tasks.push_back(tokio::spawn(timeout(TCP_CONNECTION_LIFETIME, connection)));
         tasks.retain(|task| !task.is_finished());
-        if tasks.len() > MAX_TCP_CONNECTIONS
+        if tasks.len() > connection_limit
             && let Some(oldest) = tasks.pop_front()
         {
             oldest.abort();

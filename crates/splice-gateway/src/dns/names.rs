@@ -31,8 +31,8 @@ pub(super) struct NameTable {
     owners: BTreeMap<(Name, Claim), Owners>,
     services: FxHashMap<ServiceId, ServiceEntry>,
     pool: GatewayPool<PublicGateway>,
-    /// The index in `pool` for the label of each gateway.
-    labels: FxHashMap<String, usize>,
+    /// The index in `pool` for the label of each gateway, or `None` if it is unavailable.
+    labels: FxHashMap<String, Option<usize>>,
 }
 
 struct ServiceEntry {
@@ -51,7 +51,9 @@ impl NameTable {
         if let Some(group) = &delta.group {
             self.pool = build_pool(&group.public_gateways);
             let labels = self.pool.iter().map(|it| format_gateway_label(&it.name));
-            self.labels = labels.zip(0..).collect();
+            let all_labels =
+                group.public_gateways.iter().map(|it| (format_gateway_label(&it.name), None));
+            self.labels = all_labels.chain(labels.zip((0..).map(Some))).collect();
         }
         delta.removed_services.iter().for_each(|&service_id| self.remove_service(service_id));
         for service in &delta.services {
@@ -69,11 +71,30 @@ impl NameTable {
     /// Returns the addresses of `name`, which is in `zone`, or `None` if it does not exist.
     pub fn resolve_name(&self, name: &Name, zone: &Name) -> Option<BTreeSet<IpAddr>> {
         let text = name.to_lowercase().to_ascii();
-        let (label, name) = match split_gateway_label(&text).filter(|_| name != zone) {
-            Some((label, shared_name)) => (Some(label), &parse_name(&shared_name)?),
-            None => (None, name),
+        let Some((label, shared_name)) = split_gateway_label(&text).filter(|_| name != zone) else {
+            return self.resolve_shared_name(name, zone, None);
         };
-        let gateway = label.and_then(|label| self.labels.get(label).copied());
+        let gateway = self.labels.get(label).copied();
+        let shared_ips = parse_name(&shared_name)
+            .and_then(|it| self.resolve_shared_name(&it, zone, gateway.flatten()));
+        if !self.owners.contains_key(&(name.clone(), Claim::ServiceName)) {
+            return shared_ips;
+        }
+        // If a service's name is also a per-gateway name, only an address of both is right.
+        let mut ips = self.resolve_shared_name(name, zone, None)?;
+        if let Some(shared_ips) = shared_ips.filter(|it| gateway.is_some() && !it.is_empty()) {
+            ips.retain(|ip| shared_ips.contains(ip));
+        }
+        Some(ips)
+    }
+
+    /// Resolves `name` as it is spelled, on `gateway` or else on the preferred ones.
+    fn resolve_shared_name(
+        &self,
+        name: &Name,
+        zone: &Name,
+        gateway: Option<usize>,
+    ) -> Option<BTreeSet<IpAddr>> {
         let Some(owners) = self.find_owners(name) else {
             // NXDOMAIN would deny its descendants too (RFC 8020).
             let next = self.owners.range((name.clone(), Claim::ServerName)..).next();

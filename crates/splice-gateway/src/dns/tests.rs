@@ -17,7 +17,7 @@ use tokio::{
     net::{TcpStream, UdpSocket},
 };
 
-use super::{Authority, DnsOptions, MAX_TCP_CONNECTIONS, Transport, serve_sockets};
+use super::{Authority, DnsOptions, MIN_TCP_CONNECTIONS, Transport, serve_dns, serve_sockets};
 
 const GATEWAY_COUNT: u8 = 12;
 /// Gateway 1 cannot bind this TCP port.
@@ -35,10 +35,14 @@ fn create_empty_authority() -> Authority {
 
 /// Service `sN` listens on `urls[N]` and prefers the gateways N to N + 3.
 fn create_authority(urls: &[&str]) -> Authority {
+    create_named_authority(urls, |index| format!("s{index}"))
+}
+
+fn create_named_authority(urls: &[&str], get_name: impl Fn(usize) -> String) -> Authority {
     let create_service = |(index, url): (u128, _)| -> GatewayService {
         let gateways: Vec<_> = (index..index + 4).map(|index| format!("g{index}")).collect();
         let service = serde_json::json!({
-            "name": format!("s{index}"),
+            "name": get_name(index as usize),
             "listen": [url],
             "route": { "service_id": ServiceId(index), "version": 1, "generation": 1 },
             "is_holder_suspected": false,
@@ -51,6 +55,7 @@ fn create_authority(urls: &[&str]) -> Authority {
     let services = (0..).zip(urls).map(create_service).collect();
     authority.apply_delta(&GatewayView { services, ..Default::default() });
     authority.confirm_map(Instant::now() + Duration::from_hours(1));
+    authority.confirm_round_trip(Instant::now() + Duration::from_hours(1));
     authority
 }
 
@@ -256,7 +261,9 @@ fn spawn_server() -> [net::SocketAddr; 2] {
     let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
     let addresses = [socket.local_addr().unwrap(), listener.local_addr().unwrap()];
     let authority = Arc::new(create_authority(&[]));
-    tokio::spawn(async move { serve_sockets((socket, listener), &authority).await });
+    tokio::spawn(async move {
+        serve_sockets((socket, listener), &authority, MIN_TCP_CONNECTIONS).await
+    });
     addresses
 }
 
@@ -273,7 +280,7 @@ async fn wildcard_socket_replies_from_the_address_of_the_query() {
 async fn query_is_answered_while_idle_connections_exceed_the_limit() {
     let [_, server] = spawn_server();
     let mut clients = Vec::new();
-    for _ in 0..2 * MAX_TCP_CONNECTIONS + 1 {
+    for _ in 0..2 * MIN_TCP_CONNECTIONS + 1 {
         clients.push(TcpStream::connect(server).await.unwrap());
     }
     let query = encode_query("play.test", RecordType::A);
@@ -284,4 +291,38 @@ async fn query_is_answered_while_idle_connections_exceed_the_limit() {
         assert!(usize::from(client.read_u16().await.unwrap()) > query.len());
     }
     assert_eq!(clients[0].read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn concurrent_tcp_resolvers_are_all_answered() {
+    let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (server, socket) =
+        (listener.local_addr().unwrap(), net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    tokio::spawn(serve_dns(vec![(socket, listener)], Arc::new(create_authority(&[]))));
+    let connections =
+        futures_util::future::try_join_all((0..24).map(|_| TcpStream::connect(server)));
+    let query = encode_query("play.test", RecordType::A);
+    let message = [&[0, query.len() as u8], &query[..]].concat();
+    for client in connections.await.unwrap().iter_mut().rev() {
+        client.write_all(&message).await.unwrap();
+        assert!(usize::from(client.read_u16().await.unwrap()) > query.len());
+    }
+}
+
+#[test]
+fn service_name_with_a_gateway_label_never_resolves_to_another_service() {
+    let names = ["paris", "paris--via--lyon", "paris--via--g0"];
+    let urls = ["tcp://198.51.100.100:1", "tcp://198.51.100.101:1", "tcp://198.51.100.102:1"];
+    let authority = create_named_authority(&urls, |index| names[index].into());
+    let results = names.map(|name| resolve_name(&authority, &format!("{name}.play.test")).unwrap());
+    assert_eq!(results, [vec![100], vec![101], vec![]]);
+}
+
+#[test]
+fn delayed_watch_events_do_not_deny_a_name() {
+    let authority = create_empty_authority();
+    set_availability(&authority, |_| true);
+    authority.confirm_map(Instant::now() + Duration::from_hours(1));
+    authority.confirm_round_trip(Instant::now() - Duration::from_secs(5));
+    assert_eq!(resolve_name(&authority, "new.play.test"), Err(ResponseCode::ServFail));
 }

@@ -16,6 +16,7 @@ use crate::{
     links::LinkState,
     quic::ForwardingTarget,
     tcp::{ClientState, ConnectionState},
+    tickets::TicketKeyState,
 };
 
 /// The encoding is positional, and release 0.2.0 reads only this version. So a type never changes,
@@ -51,8 +52,15 @@ pub(crate) struct MapState {
     pub(crate) version: MapVersion,
     /// The time since control last confirmed it.
     pub(crate) age: Duration,
-    /// A `GatewayView`, which is extended by the rules of the API.
+    /// A `GatewayView`, which is extended by the rules of the API, and by [`OfferExtensions`].
     pub(crate) snapshot_json: String,
+}
+
+/// Further members of [`MapState::snapshot_json`], which earlier releases ignore.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OfferExtensions {
+    #[serde(default)]
+    pub(crate) ticket_keys: Vec<TicketKeyState>,
 }
 
 /// The sockets of one bound address.

@@ -117,7 +117,7 @@ impl ServiceRecord {
         if let Some((deposed_id, promoted)) =
             self.replication.deposed_id.take().zip(self.route.holder)
         {
-            self.retire_deposed_holder(deposed_id);
+            self.deactivate_instance(deposed_id, Directive::Stop);
             self.deactivate_instance(promoted.instance_id, Directive::Stop);
         }
         self.drop_replica();

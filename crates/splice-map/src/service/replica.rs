@@ -496,7 +496,7 @@ impl ServiceRecord {
         }
     }
 
-    pub(super) fn retire_deposed_holder(&mut self, deposed_id: InstanceId) {
+    fn retire_deposed_holder(&mut self, deposed_id: InstanceId) {
         // Its output is gated, but it handles the input of a gateway that has the old route.
         if self.replication.promotion_version.is_none() {
             self.deactivate_instance(deposed_id, Directive::Stop);

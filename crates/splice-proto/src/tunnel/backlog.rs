@@ -25,6 +25,15 @@ impl Buffer {
         reservation.grow(bytes.len() + size_of::<Self>());
         Arc::new(Self { bytes: bytes.to_vec(), reservation })
     }
+
+    /// The buffer must stay within [`MAX_PAYLOAD_BYTES`].
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        // Plain doubling would leave up to half of every full buffer unused.
+        let capacity = (self.bytes.len() + bytes.len()).next_power_of_two();
+        self.bytes.reserve_exact(capacity.min(MAX_PAYLOAD_BYTES) - self.bytes.len());
+        self.bytes.extend_from_slice(bytes);
+        self.reservation.grow(bytes.len());
+    }
 }
 
 #[derive(Debug)]
@@ -61,23 +70,22 @@ impl Backlog {
         let last = self.segments.back_mut().and_then(|(buffer, _)| Arc::get_mut(buffer));
         match last.filter(|buffer| buffer.bytes.len() + bytes.len() <= MAX_PAYLOAD_BYTES) {
             Some(buffer) => {
-                // Plain doubling would leave up to half of every full buffer unused.
-                let capacity = (buffer.bytes.len() + bytes.len()).next_power_of_two();
-                buffer.bytes.reserve_exact(capacity.min(MAX_PAYLOAD_BYTES) - buffer.bytes.len());
-                buffer.bytes.extend_from_slice(bytes);
-                buffer.reservation.grow(bytes.len());
-                self.size += bytes.len();
-                *self.pushed_bytes.get_mut() += bytes.len();
+                buffer.append_bytes(bytes);
+                self.record_pushed_bytes(bytes.len());
             }
             None => self.push_buffer(Buffer::new(bytes, pool), 0),
         }
     }
 
     pub fn push_buffer(&mut self, buffer: Arc<Buffer>, start_index: usize) {
-        self.size += buffer.bytes.len() - start_index;
-        *self.pushed_bytes.get_mut() += buffer.bytes.len() - start_index;
+        self.record_pushed_bytes(buffer.bytes.len() - start_index);
         self.reservation.grow(SEGMENT_COST);
         self.segments.push_back((buffer, start_index));
+    }
+
+    pub fn record_pushed_bytes(&mut self, byte_count: usize) {
+        self.size += byte_count;
+        *self.pushed_bytes.get_mut() += byte_count;
     }
 
     /// Returns how many bytes at the end were pushed since [`Self::mark_copied`].

@@ -77,6 +77,8 @@ pub struct Tunnel<T> {
     overflowed: Vec<StreamId>,
     /// Bytes of the current broadcast's recipient list that are already delivered.
     broadcast_cursor: usize,
+    /// Queued broadcasts that were copied for each recipient since the last shared one.
+    copied_broadcast_count: u8,
     /// The peer takes no further datagrams for now.
     pub(crate) are_datagrams_paused: bool,
     pub(crate) wire_version: u32,
@@ -278,6 +280,7 @@ impl<T> Tunnel<T> {
             send_queue: VecDeque::new(),
             overflowed: Vec::new(),
             broadcast_cursor: 0,
+            copied_broadcast_count: 0,
             are_datagrams_paused: false,
             wire_version: INITIAL_WIRE_VERSION,
             next_sweep: now + SWEEP_INTERVAL,

@@ -17,7 +17,9 @@ use crate::{
 };
 
 /// A queued broadcast of fewer bytes is copied, because sharing it would not save memory.
-pub(super) const MIN_SHARED_BYTES: usize = 256;
+pub(super) const MIN_SHARED_BYTES: usize = 128;
+/// After this many copies a small broadcast is shared anyway, so that later ones can extend it.
+const MAX_COPIED_BROADCAST_COUNT: u8 = 32;
 
 /// A broadcast within both of these sizes needs no allocation besides the log's.
 const INLINE_RECIPIENT_COUNT: usize = 32;
@@ -89,9 +91,15 @@ impl<T> Tunnel<T> {
         } else {
             self.log_broadcast(&direct, data);
         }
+        if queued.is_empty() || self.extend_shared_buffer(&queued, data).is_some() {
+            return;
+        }
+        let is_shared = data.len() >= MIN_SHARED_BYTES
+            || self.copied_broadcast_count >= MAX_COPIED_BROADCAST_COUNT;
+        self.copied_broadcast_count = if is_shared { 0 } else { self.copied_broadcast_count + 1 };
         let mut buffer = None;
         for id in queued {
-            let shared = (data.len() >= MIN_SHARED_BYTES).then_some(&mut buffer);
+            let shared = is_shared.then_some(&mut buffer);
             // An overflow is reported as an event.
             let _ = self.send_or_queue(id, data, shared);
         }
@@ -227,6 +235,46 @@ impl<T> Tunnel<T> {
             wait_for_capacity(id, stream, &mut self.writer, &mut self.send_queue);
         }
         Ok(())
+    }
+
+    /// Appends `data` to the buffer that ends the backlogs of exactly `recipients`, if one does.
+    /// A burst then costs each recipient one segment for each full buffer, not for each message.
+    fn extend_shared_buffer(&mut self, recipients: &[StreamId], data: &[u8]) -> Option<()> {
+        let get_last_buffer = |id| {
+            let backlog = self.streams.get(id)?.backlog.as_ref()?;
+            let (buffer, start_index) = backlog.segments.back()?;
+            // A replica that has the buffer would get all of it again.
+            let is_new = backlog.count_new_bytes() >= buffer.bytes.len() - start_index;
+            (is_new && backlog.size() + data.len() <= self.settings.max_backlog).then_some(buffer)
+        };
+        let last = get_last_buffer(recipients.first()?)?;
+        let has_duplicates = || {
+            let mut ids = recipients.to_vec();
+            ids.sort_unstable();
+            ids.windows(2).any(|pair| pair[0] == pair[1])
+        };
+        if last.bytes.len() + data.len() > MAX_PAYLOAD_BYTES
+            || (Arc::strong_count(last), Arc::weak_count(last)) != (recipients.len(), 0)
+            || !recipients
+                .iter()
+                .all(|id| get_last_buffer(id).is_some_and(|it| Arc::ptr_eq(it, last)))
+            || has_duplicates()
+        {
+            return None;
+        }
+        // Only its last owner may change the buffer, so the backlogs give it up meanwhile.
+        let mut buffer = Arc::clone(last);
+        let pop_buffer = |id| self.streams.get_mut(id)?.backlog.as_mut()?.segments.pop_back();
+        let start_indexes: Vec<_> =
+            recipients.iter().filter_map(pop_buffer).map(|it| it.1).collect();
+        Arc::get_mut(&mut buffer).expect("every owner is a recipient").append_bytes(data);
+        for (id, start_index) in recipients.iter().zip(start_indexes) {
+            let backlog = self.streams.get_mut(id).and_then(|stream| stream.backlog.as_mut());
+            let backlog = backlog.expect("each recipient has a backlog");
+            backlog.segments.push_back((Arc::clone(&buffer), start_index));
+            backlog.record_pushed_bytes(data.len());
+        }
+        Some(())
     }
 
     fn log_broadcast(&mut self, recipients: &[(StreamId, u64)], data: &[u8]) {

@@ -105,3 +105,27 @@ fn gateway_logs_input_that_it_read_before_the_log_capacity_fell() {
     Message::Logged(Frame::Stream(id, StreamFrame::Reset { code: 5 })).encode(&[], &mut expected);
     assert!(output.windows(expected.len()).any(|frames| frames == expected));
 }
+
+#[test]
+fn burst_of_broadcasts_fits_a_small_budget_and_stays_exact() {
+    for (message_count, message_bytes) in [(250, 256), (2500, 200), (2500, 10)] {
+        let settings = Arc::new(Settings::new(Budget::for_instance(16 << 20)));
+        let mut tunnel = create_tunnel(&settings);
+        let recipients = (10..2010).map(StreamId);
+        for id in recipients.clone() {
+            let directions = Directions { can_send: true, can_receive: true, has_bytes: true };
+            tunnel.streams.insert(id, Stream::new(directions, 0, Window::default()));
+        }
+        let burst = Vec::from_iter((0..message_count * message_bytes).map(|it| (it % 251) as u8));
+        burst.chunks(message_bytes).for_each(|it| tunnel.broadcast_data(recipients.clone(), it));
+        assert!(settings.budget.backlogs.used() < settings.budget.backlogs.limit());
+
+        // As many recipients as before, but one is listed twice.
+        tunnel.broadcast_data(recipients.skip(1).chain([StreamId(11)]), b"x");
+        for (id, suffix) in [(10, ""), (11, "xx"), (2009, "x")] {
+            let backlog = tunnel.streams.get(&StreamId(id)).unwrap().backlog.as_ref().unwrap();
+            let parts = backlog.iter_tail(backlog.size()).map(|(it, index)| &it.bytes[index..]);
+            assert!(Vec::from_iter(parts).concat() == [&burst, suffix.as_bytes()].concat());
+        }
+    }
+}

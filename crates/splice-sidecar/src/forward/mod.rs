@@ -3,6 +3,7 @@
 mod listener;
 mod proxy_header;
 mod relay;
+mod source;
 
 use std::{
     io,
@@ -15,10 +16,13 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use splice_sdk::{CloseReason, Context, Service, StopReason, StreamId};
 
-use self::{listener::ListenerCheck, relay::Relay};
+use self::{listener::ListenerCheck, relay::Relay, source::SourceSelector};
 use crate::child::{Child, ChildArguments, EXIT_KEY};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// This fraction of the descriptors stays free for links, listeners and calls to control.
+const DESCRIPTOR_RESERVE_DIVISOR: usize = 16;
+const MIN_RESERVED_DESCRIPTOR_COUNT: usize = 64;
 
 pub(crate) struct Forwarder {
     /// Keyed as in `handle_io` and `handle_timer`.
@@ -28,6 +32,8 @@ pub(crate) struct Forwarder {
     /// The relays that connected in this turn. One check of the listener covers them all.
     unchecked_keys: Vec<usize>,
     listener: ListenerCheck,
+    source: SourceSelector,
+    max_relay_count: usize,
     has_proxy_header: bool,
     read_buffer: Box<[u8]>,
     child: Child,
@@ -56,11 +62,16 @@ impl Forwarder {
         child.wait_for_start(&format!("listen on {address}"), || {
             Ok(listener.refresh()?.then_some(()))
         })?;
+        let descriptor_limit = splice_node::raise_descriptor_limit() as usize;
+        let reserved_count =
+            (descriptor_limit / DESCRIPTOR_RESERVE_DIVISOR).max(MIN_RESERVED_DESCRIPTOR_COUNT);
         Ok(Self {
             relays: Slab::new(),
             keys_by_stream: FxHashMap::default(),
             unchecked_keys: Vec::new(),
             listener,
+            source: SourceSelector::new(address),
+            max_relay_count: descriptor_limit - reserved_count.min(descriptor_limit / 2),
             has_proxy_header,
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
             child,
@@ -68,10 +79,16 @@ impl Forwarder {
     }
 
     fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<()> {
+        if self.relays.len() >= self.max_relay_count {
+            let message = format!("RLIMIT_NOFILE allows only {} connections", self.max_relay_count);
+            return Err(io::Error::other(message));
+        }
+        let source = (!self.listener.is_loopback_only()).then_some(&self.source);
         let header = context.stream_info(stream).filter(|_| self.has_proxy_header).map(|info| {
             proxy_header::encode_header(info.client.client_address, info.client.public_address)
         });
-        let relay = Relay::connect(stream, self.listener.address(), &header.unwrap_or_default())?;
+        let relay =
+            Relay::connect(stream, self.listener.address(), source, &header.unwrap_or_default())?;
         context.register_io(relay.as_fd(), self.relays.vacant_key() as u32)?;
         self.keys_by_stream.insert(stream, self.relays.insert(relay));
         Ok(())

@@ -8,9 +8,12 @@ use std::{
 };
 
 use mio::net::TcpStream;
-use socket2::SockRef;
+use rustix::io::Errno;
+use socket2::{Domain, SockRef, Socket, Type};
 use splice_io::socket::get_send_queue_len;
 use splice_sdk::{Context, StreamId};
+
+use super::source::SourceSelector;
 
 const MAX_DISCARDED_BYTES: usize = 1 << 20;
 /// A reset stops waiting for a server that takes no input for this long.
@@ -29,6 +32,8 @@ pub(super) struct Relay {
     pending_input: Vec<u8>,
     input_state: InputState,
     has_output_ended: bool,
+    /// A write has reported the server's reset, which follows the output that is still unread.
+    has_server_reset: bool,
     /// A QUIC client has finished its input, which stays valid if the other direction fails.
     has_complete_upload: bool,
     /// The stream is gone, so the socket closes as soon as it has taken all input.
@@ -54,8 +59,21 @@ enum InputState {
 
 impl Relay {
     /// Starts to connect. The server gets `header` before the client's bytes.
-    pub fn connect(stream: StreamId, address: SocketAddr, header: &[u8]) -> io::Result<Self> {
-        let socket = TcpStream::connect(address)?;
+    pub fn connect(
+        stream: StreamId,
+        address: SocketAddr,
+        source: Option<&SourceSelector>,
+        header: &[u8],
+    ) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        source.map_or(Ok(()), |source| source.bind_socket(&socket))?;
+        if let Err(error) = socket.connect(&address.into())
+            && Errno::from_io_error(&error) != Some(Errno::INPROGRESS)
+        {
+            return Err(error);
+        }
+        let socket = TcpStream::from_std(socket.into());
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
         Ok(Self {
@@ -65,6 +83,7 @@ impl Relay {
             pending_input: header.to_vec(),
             input_state: InputState::Open,
             has_output_ended: false,
+            has_server_reset: false,
             has_complete_upload: false,
             is_output_abandoned: false,
             discarded_bytes: 0,
@@ -186,6 +205,11 @@ impl Relay {
                     self.input_state = InputState::Ended;
                     self.close_if_complete(context)?;
                 }
+                Err(error)
+                    if error.kind() == ErrorKind::ConnectionReset && !self.has_output_ended =>
+                {
+                    (self.input_state, self.has_server_reset) = (InputState::Ended, true);
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -196,6 +220,7 @@ impl Relay {
     fn read_output(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
         while !self.has_output_ended && context.backlog_bytes(self.stream) == 0 {
             match self.socket.read(buffer) {
+                Ok(0) if self.has_server_reset => return Err(ErrorKind::ConnectionReset.into()),
                 Ok(0) => {
                     self.has_output_ended = true;
                     context.finish(self.stream);

@@ -10,7 +10,7 @@ use splice_proto::id::Incarnation;
 use tokio::sync::watch;
 
 use super::{Lifecycle, Session};
-use crate::upgrade::messages::{ListenerState, MapState};
+use crate::upgrade::messages::{ListenerState, MapState, OfferExtensions};
 
 impl Session {
     pub(in crate::control) fn get_incarnation(&self) -> Option<Incarnation> {
@@ -21,7 +21,10 @@ impl Session {
         ensure!(self.lifecycle.get() == Lifecycle::Running, "it is shutting down");
         let incarnation = self.get_incarnation().context("it is still registering")?;
         let version = self.data_path.directory.get_map_version();
-        let snapshot_json = serde_json::to_string(&self.services.borrow().build_snapshot())?;
+        let view = serde_json::to_string(&self.services.borrow().build_snapshot())?;
+        let extensions =
+            serde_json::to_string(&OfferExtensions { ticket_keys: self.ticketer.export_keys() })?;
+        let snapshot_json = format!("{},{}", &view[..view.len() - 1], &extensions[1..]);
         let age = self.last_event_time.get().elapsed();
         Ok((MapState { version, age, snapshot_json }, incarnation))
     }
@@ -33,6 +36,8 @@ impl Session {
         incarnation: Incarnation,
     ) -> Result<()> {
         let view: GatewayView = serde_json::from_str(&map.snapshot_json)?;
+        let extensions: OfferExtensions = serde_json::from_str(&map.snapshot_json)?;
+        self.ticketer.import_keys(&extensions.ticket_keys);
         self.apply_group(view.group.as_ref().context("the map has no group")?, incarnation)?;
         self.apply_delta(view, map.version, incarnation);
         // Each inherited tunnel has applied this version.

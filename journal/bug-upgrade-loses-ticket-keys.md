@@ -1,0 +1,12 @@
+# An upgraded gateway forgot the ticket keys of an earlier control leader
+
+An independent tester of the gateway, a model, found it. A session of one minute did not resume after a rolling release.
+
+**Cause.** A successor fetched its keys only from control, whose leader keeps them in memory.
+
+**Fix.** The offer carries the keys, in a JSON member that earlier releases ignore. A gateway that restarts still gets
+only the current leader's.
+
+**Cost.** None.
+
+**Test.** `test_session_resumes_after_an_upgrade_without_control`.
