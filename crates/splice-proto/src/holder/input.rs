@@ -13,6 +13,12 @@ use crate::{
 };
 
 impl<T> Holder<T> {
+    /// Returns whether the input of a tunnel's clients can arrive.
+    pub fn is_tunnel_attached(&self, id: TunnelId) -> bool {
+        let link = self.tunnels.get(&id).and_then(|owned| self.links.get(&owned.link_id?));
+        link.is_some_and(|link| link.attached_tunnel_id() == Some(id))
+    }
+
     /// Consumes messages from `input` up to the next event.
     ///
     /// Call it until it returns `None`. What then remains of `input` is an incomplete message,

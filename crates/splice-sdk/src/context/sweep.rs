@@ -86,7 +86,8 @@ impl Context {
                 && !waiting_streams.is_empty()
                 && !waiting_streams.contains(&stream);
             let is_incomplete = state.is_waiting_for_client()
-                && (is_closing || is_blocking_others || state.framing.is_incomplete_request());
+                && (is_closing || is_blocking_others || state.framing.is_incomplete_request())
+                && self.holder.is_tunnel_attached(state.leg.tunnel);
             if std::mem::replace(&mut state.is_overdue, is_incomplete) && is_incomplete {
                 overdue_streams.push((stream, is_closing));
             }

@@ -47,6 +47,20 @@ fn upload_survives_a_move_after_every_byte() {
 }
 
 #[test]
+fn link_outage_does_not_count_against_an_incomplete_request() {
+    let (mut harness, client) = send_request("PUT /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\no");
+    harness.advance_time(25);
+    harness.context.holder.handle_link_closed(harness.link.1);
+    for _ in 0..40 {
+        harness.context.set_time(harness.context.now + std::time::Duration::from_secs(1));
+        harness.context.dispatch_local_events(&mut harness.service);
+    }
+    harness.replace_link();
+    harness.send_data(client, b"k");
+    assert!(read_response(&mut harness, client).ends_with("\r\n\r\nok"));
+}
+
+#[test]
 fn invalid_body_is_refused_without_the_service() {
     for (rest, expected_status) in [
         ("Expect: 100-continue\r\nContent-Length: 6\r\n\r\n", 413),
