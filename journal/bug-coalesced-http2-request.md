@@ -10,7 +10,8 @@ certificate covers.
 makes the two HPACK tables differ, so later blocks go on as literals. Refusing `h2` beside a shared certificate was
 rejected: it would break gRPC services, and miss a service that is created later. `loona-hpack` was rejected, because an
 upgrade must export the table. The state travels in unused fields of transfer format 1. HTTP/3 that a service implements
-itself on a `quic` URL is not checked.
+itself on a `quic` URL is
+checked in the same way, stream by stream (`tests/test_http3.py`).
 
 **Cost.** HTTP/2 input is copied twice more, its headers are decoded, its socket stays on epoll, and it holds a table of
 4 KiB. Not measured.

@@ -94,10 +94,10 @@ impl Decoder {
 
     fn read_literal(&self, input: &mut &[u8], prefix_bits: u32) -> Option<Field> {
         let name = match read_integer(input, prefix_bits)? {
-            0 => read_string(input)?,
+            0 => read_string(input, 7)?,
             index => self.get_field(index)?.0,
         };
-        Some((name, read_string(input)?))
+        Some((name, read_string(input, 7)?))
     }
 
     fn evict_entries(&mut self) {
@@ -134,7 +134,7 @@ fn get_field_size((name, value): &Field) -> usize {
     name.len() + value.len() + FIELD_OVERHEAD
 }
 
-fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
+pub(super) fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
     let mask = (1 << prefix_bits) - 1;
     let mut value = u64::from(*input.split_off_first()?) & mask;
     let (mut has_more, mut shifts) = (value == mask, (0..=28).step_by(7));
@@ -146,8 +146,9 @@ fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
     value.try_into().ok()
 }
 
-fn read_string(input: &mut &[u8]) -> Option<Vec<u8>> {
-    let (is_huffman, len) = (*input.first()? > 0x7f, read_integer(input, 7)?);
+pub(super) fn read_string(input: &mut &[u8], prefix_bits: u32) -> Option<Vec<u8>> {
+    let (is_huffman, len) =
+        (input.first()? >> prefix_bits & 1 == 1, read_integer(input, prefix_bits)?);
     let (bytes, mut text) = (input.split_off(..len)?, Vec::new());
     if !is_huffman {
         return Some(bytes.to_vec());

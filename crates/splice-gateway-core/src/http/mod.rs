@@ -10,6 +10,7 @@ mod hpack;
 mod http2;
 #[cfg(test)]
 mod http2_tests;
+mod qpack;
 mod reader;
 mod rejection;
 mod response;
@@ -21,6 +22,7 @@ mod transfer;
 pub use budget::HttpBudget;
 pub use exchange::Exchange;
 pub(crate) use exchange::HalfClose;
+pub use qpack::AuthorityDecoder;
 pub use reader::{RequestReader, RoutedRequest};
 pub use rejection::Rejection;
 pub(crate) use socket::ExchangeSocket;

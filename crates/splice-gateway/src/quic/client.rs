@@ -18,6 +18,7 @@ use web_transport_proto::http::StatusCode;
 
 use super::{
     connect_request::{Rejection, Request},
+    http3_filter::Http3Filter,
     message::Attempt,
     resources::QuicResources,
     session::Session,
@@ -360,6 +361,12 @@ impl Client {
         }
         self.phase = Phase::Waiting;
         if let Some(lease) = &self.lease {
+            if destination.scheme == splice_api::Scheme::Quic
+                && destination.alpn.as_deref() == Some(b"h3")
+            {
+                let filter = Http3Filter::new(*destination.clone(), lease.service.id, resources);
+                self.session.http3 = Some(Box::new(filter));
+            }
             let stamp = destination.create_stamp(lease.service.id);
             core.open_client(self.key.client, &lease.service, info.into(), stamp);
         }

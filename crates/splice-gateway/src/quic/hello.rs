@@ -134,7 +134,7 @@ fn unprotect_header(datagram: &[u8]) -> Option<Initial> {
     Some(Initial { keys, number, header: packet, payload })
 }
 
-fn read_varint(input: &mut &[u8]) -> Option<usize> {
+pub(super) fn read_varint(input: &mut &[u8]) -> Option<usize> {
     VarInt::decode(input).ok()?.into_inner().try_into().ok()
 }
 

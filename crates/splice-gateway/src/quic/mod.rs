@@ -16,6 +16,7 @@ mod forwarding;
 mod frame_scan;
 mod hello;
 mod hmac_key;
+mod http3_filter;
 mod ingress;
 mod initial_keys;
 mod input_limits;

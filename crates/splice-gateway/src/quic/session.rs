@@ -13,6 +13,7 @@ use super::{
     connection::Connection,
     datagram_queue::DatagramQueue,
     frame_scan::InputEnd,
+    http3_filter::Http3Filter,
     session_event::{Event, SessionEnd},
     stream_limits::update_stream_limits,
     webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, WebTransport},
@@ -32,6 +33,8 @@ pub(super) struct Session {
     deferred_close: Option<Box<(u64, &'static str)>>,
     /// Present from the end of the QUIC handshake.
     webtransport: Option<Box<WebTransport>>,
+    /// Present from the end of the handshake, if the service itself may speak HTTP/3.
+    pub(super) http3: Option<Box<Http3Filter>>,
 }
 
 impl Session {
@@ -49,6 +52,7 @@ impl Session {
             reset_streams: Vec::new(),
             deferred_close: None,
             webtransport: None,
+            http3: None,
         }
     }
 
@@ -59,6 +63,9 @@ impl Session {
             {
                 return Some(event);
             }
+            if let Some(id) = self.http3.as_mut().and_then(|it| it.poll_accepted(&mut self.quic)) {
+                return Some(Event::Opened(id));
+            }
             let event = match self.quic.poll() {
                 Some(event) => self.convert_event(event),
                 None => {
@@ -66,6 +73,13 @@ impl Session {
                     let id = streams.accept(Dir::Bi).or_else(|| streams.accept(Dir::Uni))?;
                     match &mut self.webtransport {
                         Some(webtransport) => webtransport.handle_opened(&mut self.quic, id),
+                        None if self
+                            .http3
+                            .as_mut()
+                            .is_some_and(|it| it.withhold_stream(&mut self.quic, id)) =>
+                        {
+                            None
+                        }
                         None => Some(Event::Opened(id)),
                     }
                 }
@@ -131,10 +145,21 @@ impl Session {
     pub(super) fn read(
         &mut self,
         id: StreamId,
-        limit: usize,
+        mut limit: usize,
         mut handle_data: impl FnMut(&[u8]),
     ) -> Option<InputEnd> {
+        if let Some(head) = self.http3.as_mut().and_then(|it| it.take_head(id, limit)) {
+            if limit > 0 {
+                handle_data(&head);
+            }
+            self.flow_control.read_len += head.len();
+            limit -= head.len();
+            if self.http3.as_ref().is_some_and(|it| it.has_head(id)) {
+                return None;
+            }
+        }
         let handle_data = |data: &[u8]| {
+            self.http3.iter_mut().for_each(|it| it.observe_bytes(id, data));
             self.flow_control.read_len += data.len();
             handle_data(data);
         };
@@ -142,6 +167,11 @@ impl Session {
             InputEnd::Reset(code) => InputEnd::Reset(self.decode_error(code)),
             end => end,
         })
+    }
+
+    /// See [`Connection::has_unread_input`].
+    pub(super) fn has_unread_input(&mut self, id: StreamId) -> bool {
+        self.http3.as_ref().is_some_and(|it| it.has_head(id)) || self.quic.has_unread_input(id)
     }
 
     /// Writes a prefix of `data` and returns its length. [`Event::Writable`] or
@@ -156,6 +186,7 @@ impl Session {
             written_len += accepted_len;
         }
         self.flow_control.written_len += written_len;
+        self.http3.iter_mut().for_each(|it| it.observe_bytes(id, &data[..written_len]));
         written_len
     }
 
@@ -190,6 +221,7 @@ impl Session {
 
     /// Sends `STOP_SENDING`, unless the stream's input has already ended.
     pub(super) fn stop_stream(&mut self, id: StreamId, code: u64) {
+        self.http3.iter_mut().for_each(|it| _ = it.take_head(id, usize::MAX));
         let code = self.encode_error(code);
         self.quic.stop_stream(id, code);
     }
@@ -267,6 +299,13 @@ impl Session {
             StreamEvent::Opened { .. } => None,
             StreamEvent::Readable { id } => match &mut self.webtransport {
                 Some(webtransport) => webtransport.handle_readable(&mut self.quic, id),
+                None if self
+                    .http3
+                    .as_mut()
+                    .is_some_and(|it| it.check_stream(&mut self.quic, id)) =>
+                {
+                    None
+                }
                 None => Some(Event::Readable(id)),
             },
             StreamEvent::Writable { id } => self.flush_header(id).then_some(Event::Writable(id)),

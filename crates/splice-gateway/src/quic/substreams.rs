@@ -334,7 +334,7 @@ impl QuicStream for StreamSocket<'_> {
     }
 
     fn has_unread_input(&mut self) -> bool {
-        self.id.is_some_and(|id| self.session.quic.has_unread_input(id))
+        self.id.is_some_and(|id| self.session.has_unread_input(id))
     }
 
     fn stop_input(&mut self, code: u64) {

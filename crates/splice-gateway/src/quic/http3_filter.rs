@@ -1,0 +1,226 @@
+//! Keeps the requests for other services out of a `quic` connection that speaks HTTP/3.
+//!
+//! A browser reuses a connection for every name that its certificate covers (RFC 9114, section 3.3).
+//! So a request stream reaches the service only once its head has named that service.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use quinn_proto::{Dir, StreamId, VarInt};
+use splice_gateway_core::{Destination, Directory, http::AuthorityDecoder};
+use splice_proto::{budget::Reservation, id::ServiceId};
+
+use super::{QuicResources, connection::Connection, hello::read_varint};
+
+const CONTROL_STREAM: u8 = 0;
+const ENCODER_STREAM: u8 = 2;
+const HEADERS_FRAME: usize = 1;
+const SETTINGS_FRAME: u8 = 4;
+const MAX_TABLE_CAPACITY_SETTING: usize = 1;
+const H3_NO_ERROR: VarInt = VarInt::from_u32(0x100);
+const H3_REQUEST_REJECTED: VarInt = VarInt::from_u32(0x10b);
+/// A HEADERS frame with `:status: 421`.
+const MISDIRECTED_RESPONSE: &[u8] = &[1, 4, 0, 0, 0xff, 6];
+/// Limit on the decoder. The heads may always take as much, and more within the budget.
+const BASE_LEN: usize = 32 << 10;
+const MAX_HEADS_LEN: usize = 512 << 10;
+/// Each side's control and encoder streams are among its first unidirectional streams.
+const OBSERVED_STREAM_COUNT: u64 = 8;
+const MAX_RESERVED_FRAME_COUNT: usize = 8;
+const MAX_SETTINGS_LEN: usize = 512;
+
+pub(super) struct Http3Filter {
+    directory: Arc<Directory>,
+    destination: Destination,
+    service_id: ServiceId,
+    /// The client has sent SETTINGS. Another protocol may use the identifier `h3` too.
+    is_http3: bool,
+    /// `None` once it has exceeded its limit, after which every request is rejected.
+    decoder: Option<AuthorityDecoder>,
+    has_new_entries: bool,
+    /// The first bytes of the observed streams.
+    prefixes: BTreeMap<StreamId, Vec<u8>>,
+    unchecked_heads: BTreeMap<StreamId, Vec<u8>>,
+    /// Checked bytes that the service has not read.
+    accepted_heads: BTreeMap<StreamId, Vec<u8>>,
+    accepted_ids: VecDeque<StreamId>,
+    reservation: Reservation,
+}
+
+enum Head<'a> {
+    /// At least this many bytes are missing.
+    Incomplete(usize),
+    Request(&'a [u8]),
+    /// The stream belongs to an extension, such as WebTransport.
+    Other,
+}
+
+impl Http3Filter {
+    pub(super) fn new(
+        destination: Destination,
+        service_id: ServiceId,
+        resources: &QuicResources,
+    ) -> Self {
+        Self {
+            directory: resources.directory.clone(),
+            destination,
+            service_id,
+            is_http3: false,
+            decoder: Some(AuthorityDecoder::default()),
+            has_new_entries: false,
+            prefixes: BTreeMap::new(),
+            unchecked_heads: BTreeMap::new(),
+            accepted_heads: BTreeMap::new(),
+            accepted_ids: VecDeque::new(),
+            reservation: resources.buffer_pool.create_reservation(),
+        }
+    }
+
+    /// Returns whether the client's new stream is withheld until [`Self::poll_accepted`] yields it.
+    pub(super) fn withhold_stream(&mut self, quic: &mut Connection, id: StreamId) -> bool {
+        if self.is_http3 && id.dir() == Dir::Bi {
+            self.unchecked_heads.insert(id, Vec::new());
+        }
+        self.check_stream(quic, id)
+    }
+
+    pub(super) fn poll_accepted(&mut self, quic: &mut Connection) -> Option<StreamId> {
+        if mem::take(&mut self.has_new_entries) {
+            for id in Vec::from_iter(self.unchecked_heads.keys().copied()) {
+                self.check_stream(quic, id);
+            }
+        }
+        self.accepted_ids.pop_front()
+    }
+
+    /// Reads the head of a withheld stream, and decides if it can. Returns false for other streams.
+    pub(super) fn check_stream(&mut self, quic: &mut Connection, id: StreamId) -> bool {
+        let Some(mut head) = self.unchecked_heads.remove(&id) else { return false };
+        let is_misdirected = loop {
+            let is_waiting = match (parse_head(&head), &self.decoder) {
+                (Head::Other, _) => break Some(false),
+                (_, None) => break None,
+                (Head::Request(section), Some(decoder)) => {
+                    match decoder.decode_authority(section) {
+                        Some(authority) => {
+                            let authority = String::from_utf8_lossy(&authority);
+                            break Some(self.directory.is_misdirected(
+                                &self.destination,
+                                self.service_id,
+                                &authority,
+                                "",
+                            ));
+                        }
+                        None => true,
+                    }
+                }
+                (Head::Incomplete(missing_len), _) => {
+                    let (previous_len, mut has_space) = (head.len(), true);
+                    let end = quic.read_stream(id, missing_len, |data| {
+                        has_space = has_space && self.reserve_bytes(data.len());
+                        head.extend(data.iter().filter(|_| has_space));
+                    });
+                    if end.is_some() || !has_space {
+                        break None;
+                    }
+                    head.len() == previous_len
+                }
+            };
+            if is_waiting {
+                self.unchecked_heads.insert(id, head);
+                return true;
+            }
+        };
+        if is_misdirected == Some(false) {
+            self.accepted_heads.insert(id, head);
+            self.accepted_ids.push_back(id);
+        } else {
+            self.reservation.shrink(head.len());
+            refuse_stream(quic, id, is_misdirected.is_some());
+        }
+        true
+    }
+
+    /// Returns at most `limit` of the bytes that precede the stream's input in quinn.
+    pub(super) fn take_head(&mut self, id: StreamId, limit: usize) -> Option<Vec<u8>> {
+        let mut head = self.accepted_heads.remove(&id)?;
+        if head.len() > limit {
+            self.accepted_heads.insert(id, head.split_off(limit));
+        }
+        self.reservation.shrink(head.len());
+        Some(head)
+    }
+
+    pub(super) fn has_head(&self, id: StreamId) -> bool {
+        self.accepted_heads.contains_key(&id)
+    }
+
+    /// Follows the next bytes of a stream, from either side.
+    pub(super) fn observe_bytes(&mut self, id: StreamId, data: &[u8]) {
+        if id.dir() == Dir::Bi || id.index() >= OBSERVED_STREAM_COUNT || data.is_empty() {
+            return;
+        }
+        let prefix = self.prefixes.entry(id).or_default();
+        let instructions = &data[usize::from(prefix.is_empty())..];
+        prefix.extend(data.iter().take(MAX_SETTINGS_LEN - prefix.len()));
+        match (id.initiator().is_client(), &prefix[..], &mut self.decoder) {
+            (true, [CONTROL_STREAM, SETTINGS_FRAME, ..], _) => self.is_http3 = true,
+            (true, [ENCODER_STREAM, ..], decoder) => {
+                decoder.take_if(|it| !it.push_instructions(instructions, BASE_LEN));
+                self.has_new_entries = true;
+            }
+            (false, [CONTROL_STREAM, SETTINGS_FRAME, frame @ ..], Some(decoder)) => {
+                decoder.max_table_capacity = find_table_capacity(frame).unwrap_or(0);
+            }
+            _ => {}
+        }
+    }
+
+    fn reserve_bytes(&mut self, len: usize) -> bool {
+        let total_len = self.reservation.size() + len;
+        if total_len <= BASE_LEN {
+            self.reservation.grow(len);
+        }
+        total_len <= BASE_LEN || (total_len <= MAX_HEADS_LEN && self.reservation.try_grow(len))
+    }
+}
+
+/// Answers with status 421, or else tells the client that it may repeat the request.
+fn refuse_stream(quic: &mut Connection, id: StreamId, is_misdirected: bool) {
+    quic.stop_stream(id, H3_NO_ERROR);
+    let mut stream = quic.send_stream(id);
+    let is_answered = is_misdirected
+        && stream.write(MISDIRECTED_RESPONSE) == Ok(MISDIRECTED_RESPONSE.len())
+        && stream.finish().is_ok();
+    if !is_answered {
+        let _ = stream.reset(H3_REQUEST_REJECTED);
+    }
+}
+
+fn parse_head(mut input: &[u8]) -> Head<'_> {
+    for _ in 0..=MAX_RESERVED_FRAME_COUNT {
+        let Some(kind) = read_varint(&mut input) else { return Head::Incomplete(1) };
+        // Reserved frames may come first (RFC 9114, section 7.2.8).
+        if kind != HEADERS_FRAME && kind.checked_sub(0x21).is_none_or(|it| it % 0x1f != 0) {
+            return Head::Other;
+        }
+        let Some(len) = read_varint(&mut input) else { return Head::Incomplete(1) };
+        match input.split_off(..len) {
+            None => return Head::Incomplete(len - input.len()),
+            Some(section) if kind == HEADERS_FRAME => return Head::Request(section),
+            Some(_) => {}
+        }
+    }
+    Head::Other
+}
+
+/// `frame` starts with the length of a SETTINGS frame.
+fn find_table_capacity(mut frame: &[u8]) -> Option<usize> {
+    let len = read_varint(&mut frame)?;
+    let settings = &mut &frame[..len.min(frame.len())];
+    let mut pairs = std::iter::from_fn(|| read_varint(settings).zip(read_varint(settings)));
+    pairs.find(|pair| pair.0 == MAX_TABLE_CAPACITY_SETTING).map(|pair| pair.1)
+}

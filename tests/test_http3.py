@@ -1,0 +1,74 @@
+"""A service that speaks HTTP/3 on a `quic` URL gets only its own requests."""
+
+import ssl
+from pathlib import Path
+
+from aioquic.h3.connection import FrameType, encode_frame
+from pylsqpack import Decoder, Encoder
+
+from cluster import run_dev_cluster
+from quic_client import QuicClient, encode_literal
+from scripted_client import SMALL_CLUSTER_OPTIONS
+from sidecar_commands import build_python_command, wrap_in_sidecar
+
+TABLE_CAPACITY = 256
+# Answers the client's SETTINGS with that capacity, and echoes each request stream.
+SERVICE_SOURCE = """
+from splice_sdk import Service, run
+
+class Echo(Service):
+    def snapshot(self): return b""
+    def restore(self, snapshot): pass
+    def handle_connection_open(self, connection, info): self.connection = connection
+    def handle_data(self, stream, data):
+        if data == bytes([0, 4, 0]):
+            self.context.open_stream(self.connection, 0, is_bidirectional=False)
+        else:
+            self.context.send(stream, data)
+    def handle_stream_opened(self, stream, token):
+        self.context.send(stream, bytes([0, 4, 3, 1, 0x41, 0]))
+
+run(Echo)
+"""
+
+
+def test_request_for_another_service_gets_status_421(tmp_path: Path) -> None:
+    (tmp_path / "echo.py").write_text(SERVICE_SOURCE)
+    command = wrap_in_sidecar(build_python_command(tmp_path / "echo.py"))
+    with run_dev_cluster(tmp_path / "cluster", *SMALL_CLUSTER_OPTIONS) as cluster:
+        port = cluster.allocate_port()
+        for name in ("shop", "bank"):
+            url = f"quic://0.0.0.0:{port}?server_name={name}.test&alpn=h3"
+            cluster.run_command("service", "create", name, f"--listen={url}", "--", *command)
+        address = cluster.gateways[0].public_ip, port
+        client = QuicClient(
+            cluster,
+            address,
+            alpn_protocols=["h3"],
+            server_name="shop.test",
+            verify_mode=ssl.CERT_NONE,
+        )
+        client.quic.send_stream_data(client.open_stream(True), bytes([0, 4, 0]))
+        client.run_until(lambda: bool(client.streams[3].data))
+        encoder, encoder_id = Encoder(), client.open_stream(True)
+        client.quic.send_stream_data(encoder_id, b"\2" + encoder.apply_settings(TABLE_CAPACITY, 16))
+        # The changing header makes the table evict entries, and its insert count wrap.
+        for index in range(150):
+            name, stream_id = (b"shop.test", b"bank.test")[index % 2], client.open_stream()
+            headers = [(b":method", b"GET"), (b":authority", name), (b"x", b"%d" % (index // 3))]
+            instructions, section = encoder.encode(stream_id, headers)
+            request, stream = encode_frame(FrameType.HEADERS, section), client.streams[stream_id]
+            client.quic.send_stream_data(stream_id, request, end_stream=True)
+            client.send_packets()
+            client.quic.send_stream_data(encoder_id, instructions)
+            client.run_until(lambda stream=stream: stream.is_finished)
+            if name == b"shop.test":
+                assert stream.data == request
+            else:
+                assert Decoder(0, 0).feed_header(0, bytes(stream.data[2:]))[1] == [
+                    (b":status", b"421")
+                ]
+            if section[0]:
+                encoder.feed_decoder(
+                    encode_literal(0x80, 0x7F, bytes(stream_id)).removesuffix(bytes(stream_id))
+                )
