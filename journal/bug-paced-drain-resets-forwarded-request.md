@@ -10,3 +10,6 @@ s.
 **Cost.** None.
 
 **Test.** `test_paced_drain_waits_for_a_forwarded_response`.
+
+A forwarded WebSocket got a reset for the same reason. The sidecar now follows its server's frames, and sends status 1012
+between two: `test_paced_drain_closes_a_forwarded_websocket_with_status_1012`.

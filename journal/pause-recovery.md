@@ -48,6 +48,9 @@ Sockets of ten with a drop, in `experiments/receive_window.py`:
 pause or read stop of 12 s, four runs went from between 6,032 and 16,682 late messages to none. A client
 that fills the buffer with over 100 kB of tiny writes still has one dropped.
 
+Enlarging a blocked socket's buffer by 48 KiB and setting its window limit to the minimum, after 64 to 98 kB of unread
+input, did not help: with writes of 33 or 100 bytes, two or three of three sockets still had a drop.
+
 ## What remained in 0.2.0
 
 We logged each late message of the workloads that still failed.

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster, run_splice, wait_until
@@ -223,7 +224,7 @@ def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:
     ports = cluster.create_service("crowded", "tcp", command=["prlimit", "--nofile=200", *command])
     address = cluster.gateways[0].public_ip, ports["tcp"]
     with contextlib.ExitStack() as stack:
-        clients = []
+        clients: list[socket.socket] = []
         with contextlib.suppress(ConnectionError):
             while len(clients) < 200:
                 clients.append(stack.enter_context(socket.create_connection(address, TIMEOUT_S)))
@@ -233,3 +234,20 @@ def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:
         cluster.run_command("readdress", "crowded")
         clients[0].sendall(b"b")
         assert clients[0].recv(1) == b"b"
+
+
+def test_paced_drain_closes_a_forwarded_websocket_with_status_1012(cluster: Cluster) -> None:
+    command, gateway = build_node_command("examples/unmodified-ws.js"), cluster.gateways[0]
+    ip, port = create_forwarded_service(cluster, "drained-ws", "ws", command)
+    with connect(f"ws://{ip}:{port}", proxy=None, compression=None) as client:
+        for length in (1, 1000, 100_000):
+            client.send("x" * length)
+            assert len(client.recv(TIMEOUT_S)) == length + 2
+        try:
+            cluster.run_command("gateway", "drain", gateway.name, "--close-over=1")
+            with pytest.raises(ConnectionClosed):
+                client.recv(TIMEOUT_S)
+        finally:
+            cluster.run_command("gateway", "uncordon", gateway.name)
+            wait_until(gateway.is_ready, "the end of the drain")
+    assert client.close_code == 1012

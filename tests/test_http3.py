@@ -32,6 +32,10 @@ run(Echo)
 """
 
 
+def wait_for_end(client: QuicClient, stream_id: int) -> None:
+    client.run_until(lambda: client.streams[stream_id].is_finished)
+
+
 def test_request_for_another_service_gets_status_421(tmp_path: Path) -> None:
     (tmp_path / "echo.py").write_text(SERVICE_SOURCE)
     command = wrap_in_sidecar(build_python_command(tmp_path / "echo.py"))
@@ -54,15 +58,19 @@ def test_request_for_another_service_gets_status_421(tmp_path: Path) -> None:
         client.quic.send_stream_data(encoder_id, b"\2" + encoder.apply_settings(TABLE_CAPACITY, 16))
         # The changing header makes the table evict entries, and its insert count wrap.
         for index in range(150):
-            name, stream_id = (b"shop.test", b"bank.test")[index % 2], client.open_stream()
-            headers = [(b":method", b"GET"), (b":authority", name), (b"x", b"%d" % (index // 3))]
+            authority, stream_id = (b"shop.test", b"bank.test")[index % 2], client.open_stream()
+            headers = [
+                (b":method", b"GET"),
+                (b":authority", authority),
+                (b"x", b"%d" % (index // 3)),
+            ]
             instructions, section = encoder.encode(stream_id, headers)
             request, stream = encode_frame(FrameType.HEADERS, section), client.streams[stream_id]
             client.quic.send_stream_data(stream_id, request, end_stream=True)
             client.send_packets()
             client.quic.send_stream_data(encoder_id, instructions)
-            client.run_until(lambda stream=stream: stream.is_finished)
-            if name == b"shop.test":
+            wait_for_end(client, stream_id)
+            if authority == b"shop.test":
                 assert stream.data == request
             else:
                 assert Decoder(0, 0).feed_header(0, bytes(stream.data[2:]))[1] == [

@@ -1,6 +1,7 @@
 """Persistent HTTP connections beside slow readers, hung services, floods, drains and shutdowns."""
 
 import os
+import select
 import signal
 import socket
 import ssl
@@ -64,6 +65,7 @@ def test_rejection_follows_a_response_that_fills_the_send_buffer(
             )
             client.sendall(build_request(f"/zeros/{length}") + build_request("/", "unknown.test"))
             readers.append(stack.enter_context(client.makefile("rb")))
+            assert select.select([client], [], [], TIMEOUT_S)[0]
         time.sleep(2)
         for reader in readers:
             assert [read_response(reader)[0] for _ in range(2)] == [200, 404]

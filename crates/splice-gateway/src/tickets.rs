@@ -36,7 +36,7 @@ struct TicketKey {
     is_shared: bool,
 }
 
-/// A key on its way to a successor.
+/// A key of TLS session tickets.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TicketKeyState {
     secret: [u8; 32],

@@ -197,4 +197,10 @@ pub trait Service {
         context.is_frozen_for_checkpoint = true;
         self.poll_freeze(context)
     }
+
+    /// A paced drain is closing a stream of raw bytes. Returns whether the service ends it itself.
+    #[doc(hidden)]
+    fn handle_drain_request(&mut self, _context: &mut Context, _stream: StreamId) -> bool {
+        false
+    }
 }

@@ -16,7 +16,6 @@ use crate::{
     links::LinkState,
     quic::ForwardingTarget,
     tcp::{ClientState, ConnectionState},
-    tickets::TicketKeyState,
 };
 
 /// The encoding is positional, and release 0.2.0 reads only this version. So a type never changes,
@@ -52,15 +51,8 @@ pub(crate) struct MapState {
     pub(crate) version: MapVersion,
     /// The time since control last confirmed it.
     pub(crate) age: Duration,
-    /// A `GatewayView`, which is extended by the rules of the API, and by [`OfferExtensions`].
+    /// A `GatewayView`, which is extended by the rules of the API, and the ticket keys.
     pub(crate) snapshot_json: String,
-}
-
-/// Further members of [`MapState::snapshot_json`], which earlier releases ignore.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct OfferExtensions {
-    #[serde(default)]
-    pub(crate) ticket_keys: Vec<TicketKeyState>,
 }
 
 /// The sockets of one bound address.

@@ -90,6 +90,11 @@ impl Context {
     /// Ends the stream or connection `id`, whose gateway is being drained, after its output.
     pub(super) fn receive_drain_request(&mut self, service: &mut impl Service, id: u64) {
         let stream = StreamId(id);
+        let is_raw =
+            self.table.streams.get(&stream).is_some_and(|it| matches!(it.framing, Framing::Bytes));
+        if is_raw && service.handle_drain_request(self, stream) {
+            return;
+        }
         let Some(state) = self.table.streams.get(&stream) else {
             let state = self.table.connections.get(&ConnectionId(id));
             for stream in state.map(|state| state.streams.clone()).unwrap_or_default() {

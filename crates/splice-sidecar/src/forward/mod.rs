@@ -4,6 +4,7 @@ mod listener;
 mod proxy_header;
 mod relay;
 mod source;
+mod websocket;
 
 use std::{
     io,
@@ -14,6 +15,7 @@ use std::{
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use splice_api::Scheme;
 use splice_sdk::{CloseReason, Context, Service, StopReason, StreamId};
 
 use self::{listener::ListenerCheck, relay::Relay, source::SourceSelector};
@@ -87,8 +89,14 @@ impl Forwarder {
         let header = context.stream_info(stream).filter(|_| self.has_proxy_header).map(|info| {
             proxy_header::encode_header(info.client.client_address, info.client.public_address)
         });
-        let relay =
+        let mut relay =
             Relay::connect(stream, self.listener.address(), source, &header.unwrap_or_default())?;
+        if context
+            .stream_info(stream)
+            .is_some_and(|info| matches!(info.client.protocol, Scheme::Ws | Scheme::Wss))
+        {
+            relay.expect_http_response();
+        }
         context.register_io(relay.as_fd(), self.relays.vacant_key() as u32)?;
         self.keys_by_stream.insert(stream, self.relays.insert(relay));
         Ok(())
@@ -162,6 +170,10 @@ impl Service for Forwarder {
         } else if !reason.is_clean() {
             self.update_relay(context, key, Relay::start_reset);
         }
+    }
+
+    fn handle_drain_request(&mut self, context: &mut Context, stream: StreamId) -> bool {
+        self.keys_by_stream.get(&stream).is_some_and(|&key| self.relays[key].start_drain(context))
     }
 
     fn handle_timer(&mut self, context: &mut Context, key: u64) {

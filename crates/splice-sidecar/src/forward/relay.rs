@@ -13,7 +13,10 @@ use socket2::{Domain, SockRef, Socket, Type};
 use splice_io::socket::get_send_queue_len;
 use splice_sdk::{Context, StreamId};
 
-use super::source::SourceSelector;
+use super::{
+    source::SourceSelector,
+    websocket::{OutputPosition, RESTART_CLOSE_FRAME},
+};
 
 const MAX_DISCARDED_BYTES: usize = 1 << 20;
 /// A reset stops waiting for a server that takes no input for this long.
@@ -41,6 +44,9 @@ pub(super) struct Relay {
     /// Output without a recipient since the server last took input.
     discarded_bytes: usize,
     pending_reset: Option<PendingReset>,
+    output_position: OutputPosition,
+    /// A Close frame follows the current frame, and ends the output.
+    is_draining: bool,
 }
 
 /// The stream has failed. The server gets a reset once it has all input.
@@ -88,11 +94,35 @@ impl Relay {
             is_output_abandoned: false,
             discarded_bytes: 0,
             pending_reset: None,
+            output_position: OutputPosition::Other,
+            is_draining: false,
         })
     }
 
     pub fn stream(&self) -> StreamId {
         self.stream
+    }
+
+    /// Records that the server answers an HTTP request, perhaps with a WebSocket.
+    pub fn expect_http_response(&mut self) {
+        self.output_position = OutputPosition::Head(Vec::new());
+    }
+
+    /// Closes a WebSocket with status 1012. Returns false for other streams, and on a second call.
+    pub fn start_drain(&mut self, context: &mut Context) -> bool {
+        let is_started =
+            self.output_position.is_websocket() && !std::mem::replace(&mut self.is_draining, true);
+        if is_started {
+            self.close_if_drained(context);
+        }
+        is_started
+    }
+
+    fn close_if_drained(&self, context: &mut Context) {
+        if self.is_draining && self.output_position.is_between_frames() {
+            context.send(self.stream, RESTART_CLOSE_FRAME);
+            context.finish(self.stream);
+        }
     }
 
     pub fn is_awaiting_check(&self) -> bool {
@@ -236,7 +266,10 @@ impl Relay {
     /// Output that the stream discards builds no backlog, so it needs a limit of its own.
     fn send_output(&mut self, context: &mut Context, data: &[u8]) -> io::Result<()> {
         let previous_offsets = context.offsets(self.stream);
-        context.send(self.stream, data);
+        if let sent_bytes @ 1.. = self.output_position.consume_bytes(data, self.is_draining) {
+            context.send(self.stream, &data[..sent_bytes]);
+            self.close_if_drained(context);
+        }
         if context.offsets(self.stream) == previous_offsets
             && context.backlog_bytes(self.stream) == 0
         {

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use splice_api::GatewayView;
 use splice_gateway_core::upgrade::ProcessSummary;
@@ -10,7 +11,17 @@ use splice_proto::id::Incarnation;
 use tokio::sync::watch;
 
 use super::{Lifecycle, Session};
-use crate::upgrade::messages::{ListenerState, MapState, OfferExtensions};
+use crate::{
+    tickets::TicketKeyState,
+    upgrade::messages::{ListenerState, MapState},
+};
+
+/// Further members of [`MapState::snapshot_json`], which earlier releases ignore.
+#[derive(Serialize, Deserialize)]
+struct OfferExtensions {
+    #[serde(default)]
+    ticket_keys: Vec<TicketKeyState>,
+}
 
 impl Session {
     pub(in crate::control) fn get_incarnation(&self) -> Option<Incarnation> {
