@@ -17,6 +17,9 @@ A model-checked proposal was simplified in three ways:
 
 `Checkpoint` may overlap `Drain`, because a drain hook can wait for clients, whose replies need checkpoints.
 
+A tester of this fix, a model, found that a program with a per-host lock then needed 60 s to move between two hosts, because each new instance
+waited for the old one on its host. Each replica is now given up after 5 s of that.
+
 **Cost.** Four processes and addresses in a move instead of two, and three copies of the state instead of two. The stall gains two round
 trips and one whole copy, at most 1 s. [replicas.md](../docs/replicas.md#moves) lists the moves that stay unprotected.
 

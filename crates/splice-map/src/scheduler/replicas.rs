@@ -18,6 +18,8 @@ const HOLDER_ANSWER_TIMEOUT_MS: u64 = 1_000;
 const MIN_START_TIMEOUT_MS: u64 = 1_000;
 /// A replica that is ready reports its support within this time, unless it is built on release 0.2.0.
 const SUPPORT_TIMEOUT_MS: u64 = 3_000;
+/// An instance that starts this much slower than expected may wait for another on its host to exit.
+const START_MARGIN_MS: u64 = 5_000;
 /// Outside a full scan, a plan ends after it has found this many replicas blocked.
 const MAX_BLOCKED_REPLICAS: usize = 64;
 /// A scan records the blockers of at most this many replicas.
@@ -107,6 +109,18 @@ impl<'a> Observation<'a> {
         Some(Decision::Replicate { service_id: service.id(), step })
     }
 
+    /// Gives up the source's replica if the target does not start on the same host.
+    pub fn check_blocking_replica(&self, service: &ServiceRecord) -> Option<Decision> {
+        let replica =
+            service.get_replica().filter(|_| service.replication.get_query().is_none())?;
+        let target =
+            service.get_successor().filter(|it| it.pid.is_none() && it.host == replica.host)?;
+        let timeout_ms = 2 * replica.start_duration_ms? + START_MARGIN_MS;
+        let step = ReplicaStep::Release { epoch: replica.first_placement.epoch };
+        self.has_elapsed(target.launched_at_ms, timeout_ms)
+            .then(|| Decision::Replicate { service_id: service.id(), step })
+    }
+
     /// Gives up on the replica of a move's target if it delays the grant.
     pub fn check_next_replica(&self, service: &ServiceRecord) -> Option<Decision> {
         let replica = service
@@ -116,7 +130,13 @@ impl<'a> Observation<'a> {
             .filter(|_| service.route.pending.is_none())?;
         let (instance, target) = (service.get_next_replica()?, service.get_successor()?);
         let reason = if instance.pid.is_none() {
-            self.find_replica_start_failure(service, &instance.host, replica.changed_at_ms)?
+            let is_late = target
+                .start_duration_ms
+                .is_some_and(|it| self.has_elapsed(replica.changed_at_ms, it + START_MARGIN_MS));
+            (is_late.then(|| format!("it was not ready {START_MARGIN_MS} ms after the target")))
+                .or_else(|| {
+                    self.find_replica_start_failure(service, &instance.host, replica.changed_at_ms)
+                })?
         } else {
             // The start of the target has its own timeout.
             let timeout_ms = match (&instance.replica_support, &target.replica_support) {

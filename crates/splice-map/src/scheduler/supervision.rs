@@ -46,6 +46,7 @@ impl Observation<'_> {
             decisions.extend(self.check_redirects(service));
             decisions.extend(self.check_replica(service));
             decisions.extend(self.check_next_replica(service));
+            decisions.extend(self.check_blocking_replica(service));
             decisions
                 .extend(service.moves.iter().filter_map(|found| self.check_move(service, found)));
         }

@@ -46,6 +46,9 @@ pub(crate) struct InstanceRecord {
     /// The epoch in which it became the holder at its first address, if it was a replica.
     #[serde(with = "As::<Since4>")]
     pub promotion_epoch: Option<Epoch>,
+    /// The time from its launch to its `Ready` report.
+    #[serde(with = "As::<Since4>")]
+    pub start_duration_ms: Option<u64>,
 }
 
 /// Where a new instance runs.
@@ -122,6 +125,7 @@ impl ServiceRecord {
             replica_support: None,
             can_checkpoint_in_move: None,
             promotion_epoch: None,
+            start_duration_ms: None,
         }
     }
 

@@ -152,6 +152,10 @@ pub enum ReplicaStep {
     LaunchNext {
         host: String,
     },
+    /// Releases the replica of `epoch`, because a target on its host may wait for a lock that it has.
+    Release {
+        epoch: Epoch,
+    },
 }
 
 impl Replication {
@@ -178,7 +182,7 @@ impl Replication {
     pub fn visit_timers(&mut self, visit: &impl Fn(&mut u64)) {
         visit(&mut self.launch_due_at_ms);
         self.exited_at_ms.iter_mut().chain(&mut self.unprotected_since_ms).for_each(visit);
-        if let Some(replica) = &mut self.replica {
+        for replica in self.replica.iter_mut().chain(&mut self.next_replica) {
             visit(&mut replica.changed_at_ms);
             replica.query.iter_mut().for_each(|query| visit(&mut query.asked_at_ms));
         }
@@ -239,6 +243,13 @@ impl ServiceRecord {
         match step {
             ReplicaStep::Launch { host } => {
                 self.launch_replica(&host, cluster);
+            }
+            ReplicaStep::Release { epoch } => {
+                if self.get_successor().is_some_and(|target| target.pid.is_none())
+                    && self.replication.find_replica(epoch).is_some()
+                {
+                    self.release_replica(cluster);
+                }
             }
             ReplicaStep::LaunchNext { host } => {
                 self.launch_next_replica(&host, cluster);

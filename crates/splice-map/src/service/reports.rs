@@ -193,6 +193,8 @@ impl ServiceRecord {
         let instance = self.get_instance_mut(instance_id);
         let Some(instance) = instance.filter(|instance| instance.pid.is_none()) else { return };
         instance.pid = Some(pid);
+        let duration_ms = cluster.time_ms.saturating_sub(instance.launched_at_ms);
+        instance.start_duration_ms = cluster.is_version_4().then_some(duration_ms);
         if instance.directive != Directive::Run {
             return;
         }

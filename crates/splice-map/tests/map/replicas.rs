@@ -58,6 +58,31 @@ fn get_query(fleet: &Fleet, instance_id: InstanceId) -> splice_proto::id::MapVer
     fleet.get_instance_view(holder.instance_id).replica_query.unwrap()
 }
 
+#[test]
+fn move_gives_up_the_replicas_beside_which_no_instance_starts() {
+    let mut fleet = create_fleet();
+    let ((holder_id, replica), host) = (get_pair(&fleet, "s0"), get_replica_host(&fleet, "s0"));
+    for instance_id in [holder_id, replica.instance_id] {
+        fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
+    }
+    fleet.request_move(MoveRequest { to: Some(host), ..build_move("s0") });
+    let start_ms = fleet.now_ms;
+    let tick_until = |fleet: &mut Fleet, is_done: fn(splice_api::InstanceView) -> bool| {
+        while !is_done(fleet.get_instance_view(holder_id)) {
+            assert!(fleet.now_ms - start_ms < 15_000, "the move waits for a start timeout");
+            fleet.tick();
+        }
+    };
+    tick_until(&mut fleet, |view| view.next_replica.is_some());
+    assert_eq!(fleet.get_instance_view(holder_id).replica_query, None);
+    tick_until(&mut fleet, |view| view.replica_query.is_some());
+    assert_eq!(fleet.get_instance_view(replica.instance_id).replica_query, None);
+    answer_query(&mut fleet, holder_id);
+    let target_id = fleet.get_service("s0").target.unwrap().instance_id;
+    fleet.report(target_id, InstanceReport::Ready { pid: 1 });
+    tick_until(&mut fleet, |view| view.route.unwrap().pending.is_some());
+}
+
 fn answer_query(fleet: &mut Fleet, instance_id: InstanceId) {
     let query = get_query(fleet, instance_id);
     fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
@@ -75,6 +100,7 @@ fn request_drop(fleet: &mut Fleet, holder_id: InstanceId, replica: Placement) {
 
 fn promote_replica(fleet: &mut Fleet, replica: Placement) {
     fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+    assert!(fleet.get_instance_view(replica.instance_id).replica_query.is_some());
     answer_query(fleet, replica.instance_id);
 }
 

@@ -84,7 +84,10 @@ impl Driver for InstanceDriver<'_> {
             InstanceReport::Active { .. } => self.outbox.was_active = true,
             InstanceReport::Released { epoch, .. } if !self.outbox.was_active => {
                 let lineage = (self.launch.service_id, self.launch.generation);
-                self.environment.checker.record_release(lineage, *epoch);
+                let checker = &mut self.environment.checker;
+                let is_deposed = checker.is_deposed(lineage, self.launch.placement.epoch);
+                let is_new = checker.record_release(lineage, *epoch);
+                assert!(!(is_new && is_deposed), "P9: a deposed holder released the service");
                 self.environment.count_event("releases stored by a replica");
             }
             InstanceReport::Released { statistics, .. } if statistics.state_bytes == 0 => {
