@@ -12,6 +12,9 @@ beside another instance gets a directory of its own, which is renamed once that 
 **Rejected or failed.** Sharing one directory, and setting it aside at the source's exit: that took the replica's own
 files too.
 
+The first fix let the startup files of a replica replace a holder's in `SERVICE.previous`, which an independent tester
+of the fix, a model, found. The SDK now marks an instance until its activation, and such files replace none.
+
 **Cost.** None.
 
 **Test.** `test_replica_finds_no_files_of_an_earlier_holder`.

@@ -99,3 +99,11 @@ def test_replica_finds_no_files_of_an_earlier_holder(cluster: Cluster, departure
     assert {path.name: path.read_text() for path in directory.iterdir()} == {"pid": f"{pid}\n"}
     previous = directory.with_name(directory.name.replace(".", ".previous."))
     assert (previous / "price").read_text() == "10"
+
+    (directory / "price").write_text("the replica's default")
+    (directory / "extra").touch()
+    cluster.run_command("service", "update", "files", "--replicas=0")
+    wait_until(lambda: not is_process_running(pid), "the exit of the replica")
+    cluster.run_command("service", "update", "files", "--replicas=1")
+    wait_until((previous / "extra").exists, "the replica's files to be set aside")
+    assert (previous / "price").read_text() == "10"

@@ -174,3 +174,24 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
             assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
             executable = Path(f"/proc/{cluster.get_holder(ledger.name)['pid']}/exe")
             assert executable.samefile(SPLICE_BINARY)
+
+
+@pytest.mark.upgrade
+def test_cluster_in_format_2_refuses_what_that_format_cannot_do_safely(tmp_path: Path) -> None:
+    """There, every restore applies as a forced one."""
+    binary = PREVIOUS_RELEASE_DIRECTORY.with_name("release-0.2.0") / "target/debug/splice"
+    with run_dev_cluster(tmp_path / "cluster", binary=str(binary)) as cluster:
+        cluster.create_service("rust", "tcp", command=[str(binary), "example", "ledger"])
+        old_node, *new_nodes = cluster.control_nodes
+        for node in new_nodes:
+            upgrade_node(cluster, node)
+        restart_node(cluster, old_node)
+        assert read_format_version(cluster) == 2
+        cluster.run_command("service", "update", "rust", "--label=changed=yes")
+        config = Path(cluster.operator_config)
+        config.write_text(config.read_text().replace(old_node.ip, new_nodes[0].ip))
+        assert cluster.run_command(
+            "service", "update", "rust", "--replicas=1", check=False
+        ).returncode
+        restore = cluster.run_command("restore", str(cluster.directory / "backup"), check=False)
+        assert "use force" in restore.stderr

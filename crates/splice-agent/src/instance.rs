@@ -91,6 +91,15 @@ impl Supervisor {
         if self.has_service_finished() {
             self.host.reporter.send_report(AgentReport::Finished { instance_id: self.instance_id });
         }
+        if self
+            .host
+            .directory
+            .instance_path(self.instance_id)
+            .join(splice_api::STANDBY_FILE_PATH)
+            .exists()
+        {
+            self.working_directory.mark_standby();
+        }
         let Self { host, instance_id, mut assignment, log, .. } = self;
         host.reporter.send_report(AgentReport::Exited { instance_id, reason });
 

@@ -50,6 +50,10 @@ struct DirectoryUse {
     next_instance: Option<InstanceId>,
     /// The files are those of a holder that has moved to another host.
     is_outdated: bool,
+    /// The directory was empty at a launch, and no instance that has held the service has left it since.
+    has_only_standby_files: bool,
+    /// The instances that have exited without an activation.
+    standby_ids: HashSet<InstanceId>,
 }
 
 /// One instance's use of its service's directory. The last use removes the directory if it is empty.
@@ -138,10 +142,18 @@ impl WorkingDirectory {
         }
         let is_held_elsewhere = launch.is_move_target && !directory_use.has_running_instance();
         if std::mem::take(&mut directory_use.is_outdated) || is_held_elsewhere {
-            set_aside(&self.path, &self.path);
+            set_aside(&self.path, &self.path, directory_use.has_holder_files());
+            directory_use.has_only_standby_files = true;
         }
         directory_use.directives.insert(self.instance_id, Directive::Run);
         self.path.clone()
+    }
+
+    /// Records that the instance has exited without ever holding its service.
+    pub fn mark_standby(&self) {
+        if let Some(directory_use) = self.directories.uses.lock().get_mut(&self.path) {
+            directory_use.standby_ids.insert(self.instance_id);
+        }
     }
 
     /// Records that the instance no longer runs its service. A target on this host keeps the files.
@@ -157,6 +169,11 @@ impl WorkingDirectory {
 }
 
 impl DirectoryUse {
+    fn has_holder_files(&self) -> bool {
+        !self.has_only_standby_files
+            || self.directives.keys().any(|id| !self.standby_ids.contains(id))
+    }
+
     fn has_running_instance(&self) -> bool {
         self.directives.values().any(|&directive| directive == Directive::Run)
     }
@@ -166,18 +183,24 @@ impl Drop for WorkingDirectory {
     fn drop(&mut self) {
         let mut uses = self.directories.uses.lock();
         let next_path = get_next_path(&self.path, self.instance_id);
+        let was_standby =
+            uses.get_mut(&self.path).is_some_and(|it| it.standby_ids.remove(&self.instance_id));
         if fs::remove_file(&next_path).is_err() {
-            set_aside(&next_path, &self.path);
+            set_aside(&next_path, &self.path, !was_standby);
         }
         let Some(directory_use) = uses.get_mut(&self.path) else { return };
         directory_use.next_instance.take_if(|next| *next == self.instance_id);
-        directory_use.directives.remove(&self.instance_id);
+        if directory_use.directives.remove(&self.instance_id).is_some() {
+            directory_use.has_only_standby_files &= was_standby;
+        }
         if !directory_use.directives.is_empty() {
             return;
         }
         let next_instance = directory_use.next_instance.take();
-        match std::mem::take(&mut directory_use.is_outdated) || next_instance.is_some() {
-            true => set_aside(&self.path, &self.path),
+        let has_holder_files = !std::mem::replace(&mut directory_use.has_only_standby_files, true);
+        let is_outdated = std::mem::take(&mut directory_use.is_outdated);
+        match is_outdated || next_instance.is_some() || !has_holder_files {
+            true => set_aside(&self.path, &self.path, has_holder_files),
             false => _ = fs::remove_dir(&self.path),
         }
         let Some(instance_id) = next_instance else { return drop(uses.remove(&self.path)) };
@@ -206,16 +229,23 @@ fn get_next_path(service_path: &Path, instance_id: InstanceId) -> PathBuf {
 }
 
 /// Renames the directory at `path` unless it is empty. The files that were set aside before then
-/// join it in the background, except those that have a newer version.
-fn set_aside(path: &Path, service_path: &Path) {
+/// join it in the background, except those that have a newer version from a holder.
+fn set_aside(path: &Path, service_path: &Path, has_holder_files: bool) {
     if !fs::remove_dir(path).is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
         return;
     }
     let get_path = |infix: &str| get_sibling_path(service_path, infix);
     let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let (previous_path, older_path) = (get_path("previous"), get_path(&format!("older-{now_ns}")));
-    let has_older_files = fs::rename(&previous_path, &older_path).is_ok();
-    if let Err(error) = fs::rename(path, &previous_path) {
+    let has_older_files = previous_path.exists();
+    let result = match (has_older_files, has_holder_files) {
+        (false, _) => fs::rename(path, &previous_path),
+        (true, false) => fs::rename(path, &older_path),
+        (true, true) => {
+            fs::rename(&previous_path, &older_path).and_then(|()| fs::rename(path, &previous_path))
+        }
+    };
+    if let Err(error) = result {
         tracing::warn!(%error, ?path, "cannot set an outdated working directory aside");
     } else if has_older_files {
         spawn_blocking(move || {

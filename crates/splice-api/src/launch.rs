@@ -14,6 +14,8 @@ pub const LAUNCH_FILE_VARIABLE: &str = "SPLICE_LAUNCH_FILE";
 pub const REPORT_DIRECTORY_NAME: &str = "reports";
 /// An instance creates this file when its service finishes. It is in [`REPORT_DIRECTORY_NAME`].
 pub const FINISH_FILE_PATH: &str = "reports/finished";
+/// A target or replica has this file until its activation. It is in [`REPORT_DIRECTORY_NAME`].
+pub const STANDBY_FILE_PATH: &str = "reports/standby";
 /// The name of a thread that only the process with the SDK has, and no wrapper or child of it.
 pub const CONTROL_THREAD_NAME: &str = "splice-control";
 /// The agent writes [`ControlEndpoints`] to this file when they differ from the [`LaunchFile`]'s.

@@ -33,6 +33,7 @@ struct EventLoop {
     control: Control,
     acceptor: Acceptor,
     finish_file: Option<PathBuf>,
+    standby_file: Option<PathBuf>,
     probes: Option<Probes>,
 }
 
@@ -40,6 +41,7 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     let Runtime { options, poll, waker, tasks, .. } = runtime;
     let (control, startup) = Control::start(waker)?;
     let launch = &startup.file.launch;
+    let standby_file = launch.is_move_target.then(super::launch::create_standby_file).flatten();
     let _span = tracing::info_span!("instance", service = %launch.service_name).entered();
     let mut acceptor = Acceptor::default();
     acceptor.add_listener(
@@ -56,8 +58,14 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     instance.context.clock = Some(Instant::now);
     instance.context.registry = Some(poll.registry().try_clone()?);
 
-    let mut event_loop =
-        EventLoop { poll, control, acceptor, finish_file: startup.finish_file, probes: None };
+    let mut event_loop = EventLoop {
+        poll,
+        control,
+        acceptor,
+        finish_file: startup.finish_file,
+        standby_file,
+        probes: None,
+    };
     let outcome = match startup.is_terminated {
         true => Ok(StopReason::Terminated),
         false => event_loop.run_until_exit(&mut instance),
@@ -254,6 +262,12 @@ impl Driver for EventLoop {
     }
 
     fn queue_report(&mut self, report: InstanceReport) {
+        if let Some(path) =
+            self.standby_file.take_if(|_| matches!(report, InstanceReport::Active { .. }))
+        {
+            // A slow disk must not prolong the pause.
+            _ = std::thread::Builder::new().spawn(|| std::fs::remove_file(path));
+        }
         self.control.queue_report(report);
     }
 

@@ -45,6 +45,13 @@ pub(super) struct Startup {
     pub(super) is_terminated: bool,
 }
 
+/// Tells the agent, if there is one, that the working directory has no files of a holder yet.
+pub(super) fn create_standby_file() -> Option<PathBuf> {
+    let path = Path::new(&env::var_os(LAUNCH_FILE_VARIABLE)?)
+        .with_file_name(splice_api::STANDBY_FILE_PATH);
+    std::fs::File::create(&path).is_ok().then_some(path)
+}
+
 pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, RunError> {
     if let Some(path) = env::var_os(LAUNCH_FILE_VARIABLE) {
         let path = Path::new(&path);
