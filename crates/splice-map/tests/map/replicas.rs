@@ -718,6 +718,11 @@ fn url_stays_pending_while_a_gateway_can_reach_a_deposed_holder() {
         promote_replica(&mut fleet, replica);
         run_until_protected(&mut fleet);
         fleet.apply(Command::CreateService(build_spec("new", "tcp://192.0.2.1:1"))).unwrap();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        let version = fleet.get_instance_view(holder_id).refusals.version;
+        for instance_id in [holder_id, replica.instance_id] {
+            fleet.report(instance_id, InstanceReport::RefusalsApplied { version });
+        }
         fleet.run_for(2_000);
         assert_eq!(fleet.get_service("new").pending_listen.len(), expected_pending_count);
     }
