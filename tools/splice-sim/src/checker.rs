@@ -136,9 +136,9 @@ impl Checker {
         let is_named = self.history.named_holders.contains(&placement.instance_id);
         assert!(is_named, "P9: a replica is active without its promotion");
         let released_epoch = self.generations.insert(lineage, Some(placement.epoch)).flatten();
-        // The target's own replica has a higher epoch, and the source's a lower one.
+        // Only the target's own replica, which has the next epoch, may replace it.
         assert!(
-            released_epoch < Some(placement.epoch),
+            released_epoch.is_none_or(|epoch| epoch.0 + 1 == placement.epoch.0),
             "P9: a replica and a move's target both hold a service"
         );
     }

@@ -52,12 +52,6 @@ fn get_replica_host(fleet: &Fleet, name: &str) -> String {
     fleet.get_service(name).replicas.remove(0).host
 }
 
-/// A replica's view omits a query about its release, but an earlier leader may have sent it.
-fn get_query(fleet: &Fleet, instance_id: InstanceId) -> splice_proto::id::MapVersion {
-    let holder = fleet.get_instance_view(instance_id).route.unwrap().holder.unwrap();
-    fleet.get_instance_view(holder.instance_id).replica_query.unwrap()
-}
-
 #[test]
 fn move_gives_up_the_replicas_beside_which_no_instance_starts() {
     let mut fleet = create_fleet();
@@ -84,12 +78,12 @@ fn move_gives_up_the_replicas_beside_which_no_instance_starts() {
 }
 
 fn answer_query(fleet: &mut Fleet, instance_id: InstanceId) {
-    let query = get_query(fleet, instance_id);
+    let query = fleet.get_instance_view(instance_id).replica_query.unwrap();
     fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
 }
 
 fn acknowledge_query(fleet: &mut Fleet, instance_id: InstanceId) {
-    let query = get_query(fleet, instance_id);
+    let query = fleet.get_instance_view(instance_id).replica_query.unwrap();
     fleet.report(instance_id, InstanceReport::ReplicaQueryAcknowledged { query });
 }
 
@@ -280,7 +274,10 @@ fn move_is_granted_in_the_commit_in_which_the_holders_answer_drops_the_replica()
         let (holder_id, replica) = get_pair(&fleet, "s0");
         prepare_move(&mut fleet, request);
         // A slow holder is not deposed.
-        answer_query(&mut fleet, replica.instance_id);
+        // The replica is not asked about its release, but a leader of release 0.3.0 may have asked it.
+        assert_eq!(fleet.get_instance_view(replica.instance_id).replica_query, None);
+        let query = fleet.get_instance_view(holder_id).replica_query.unwrap();
+        fleet.report(replica.instance_id, InstanceReport::ReplicaQueryAnswered { query });
         fleet.tick_for(2_000);
         let view = fleet.get_instance_view(holder_id);
         assert_eq!((view.replica, view.route.unwrap().pending), (Some(replica), None));
