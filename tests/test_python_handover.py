@@ -155,3 +155,47 @@ def test_only_a_handler_that_awaits_an_event_is_overtaken_by_writable(
 
     payloads = [it.payload for it in run_scenario(Waiting, send_events)]
     assert payloads == [b"writable", b"end", b"end", b"writable"]
+
+
+async def start_forced_drain(instance: LocalInstance, freeze_timeout_ms: int) -> None:
+    await instance.copy_parts(Event.PREPARE, 1)
+    await instance.send_event(Event.DRAIN, freeze_timeout_ms)
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_forced_drain_ends_handlers_and_withholds_new_input(is_aborted: bool) -> None:
+    class Slow(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await asyncio.sleep(0.3)
+            self.context.send(stream, message)
+
+    async def force_move(instance: LocalInstance) -> None:
+        for _ in range(5):
+            await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+        await start_forced_drain(instance, 10)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        assert b"late" in (await instance.request_answer(Event.CHECKPOINT, {})).payload
+        assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
+        if is_aborted:
+            await instance.send_event(Event.RESUME)
+            await instance.wait_until_idle()
+
+    commands = run_scenario(Slow, force_move)
+    assert {it.type for it in commands} == {Command.SEND_BINARY}
+    assert ((Command.SEND_BINARY, 2, b"late") in commands) == is_aborted
+
+
+def test_forced_pause_ends_a_young_background_hold(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("splice_sdk._blockers.DRAIN_TIMEOUT_S", 2 * TIMEOUT_S)
+
+    class Holding(Echo):
+        def handle_freeze(self) -> None:
+            self.context.hold()
+
+    async def force_move(instance: LocalInstance) -> None:
+        await start_forced_drain(instance, 1000)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        assert (await instance.request_answer(Event.FREEZE, {})).type == Reply.SNAPSHOT
+
+    run_scenario(Holding, force_move)

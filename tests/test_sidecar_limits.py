@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import socket
+import struct
 import threading
 from pathlib import Path
 
@@ -98,3 +99,19 @@ def test_burst_of_short_streams_waits_for_slow_handlers(cluster: Cluster) -> Non
     for _ in range(1500):
         client.quic.send_stream_data(client.open_stream(True), b"+", True)
     assert client.read_line(reply_stream).strip() == b"1500"
+
+
+def test_abandoned_requests_do_not_refuse_a_move(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("unanswering_service.py"))
+    port = cluster.create_service("abandoned", "ws", command=wrap_in_sidecar(command))["ws"]
+    address, body_bytes = (cluster.gateways[0].public_ip, port), 1_000_000
+    with connect("ws://{}:{}".format(*address), proxy=None) as monitor:
+        assert monitor.recv(TIMEOUT_S) == "open"
+        for _ in range(270):
+            with socket.create_connection(address, TIMEOUT_S) as poll:
+                head = b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % body_bytes
+                poll.sendall(head + bytes(body_bytes))
+                assert monitor.recv(TIMEOUT_S) == "request"
+                poll.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            assert monitor.recv(TIMEOUT_S) == "close"
+        cluster.run_command("move", "abandoned")

@@ -11,12 +11,16 @@ export class MoveRefusedError extends Error {
 export interface HoldEntry {
   description: string;
   startTime: number;
+  /** Whether a client's or timer's event has started the work. */
+  isEventWork: boolean;
   /** Closes the connection whose work this is, for a forced move. */
   interruptWork?(): void;
   release(): void;
 }
 
 export class Holds {
+  /** Set during the synchronous part of a client's or timer's handler. */
+  isInHandler = false;
   #entries = new Set<HoldEntry>();
 
   constructor(private readonly handleIdle: () => void) {}
@@ -30,7 +34,9 @@ export class Holds {
     const release = () => {
       if (this.#entries.delete(entry) && this.#entries.size === 0) this.handleIdle();
     };
-    const entry = { description, startTime: performance.now(), interruptWork, release };
+    const startTime = performance.now();
+    const isEventWork = this.isInHandler || interruptWork !== undefined;
+    const entry = { description, startTime, isEventWork, interruptWork, release };
     this.#entries.add(entry);
     return entry;
   }
@@ -40,6 +46,11 @@ export class Holds {
     for (const { description, startTime } of this.#entries) {
       if (startTime <= time) return `${description} has not finished`;
     }
+  }
+
+  hasYoungEventWork(): boolean {
+    const time = performance.now() - BLOCKING_AGE_MS;
+    return [...this.#entries].some((it) => it.isEventWork && it.startTime > time);
   }
 
   /** Interrupts the holds from before `time`. */

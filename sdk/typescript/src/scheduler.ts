@@ -26,6 +26,8 @@ const INPUT_EVENTS = [
   Event.Finish,
   Event.Datagram,
 ];
+/** What `withholdEvents` queues besides requests. The other events may end running work. */
+const WITHHELD_EVENTS = [...INPUT_EVENTS, Event.Open, Event.Timer];
 
 export type Handlers = Record<number, (id: number, payload: Buffer) => unknown>;
 
@@ -53,6 +55,7 @@ export class Scheduler {
   #resumeCallbacks?: (() => void)[];
   /** Defined while new requests are held back. */
   #requestCallbacks?: (() => void)[];
+  #withholdsEvents = false;
 
   constructor(
     private readonly state: InstanceState,
@@ -66,6 +69,8 @@ export class Scheduler {
     if (this.#requestCallbacks && REQUEST_EVENTS.includes(type)) this.#startQueue(key, id);
     const resumedHandler = this.state.requestHandlers.get(key)?.resumption;
     if (resumedHandler && !this.#queues.has(key)) this.#startQueue(key, id, resumedHandler);
+    if (this.#withholdsEvents && WITHHELD_EVENTS.includes(type) && !this.#queues.has(key))
+      this.#startQueue(key, id);
     const queue = this.#queues.size > 0 ? this.#queues.get(key) : undefined;
     if (!queue) {
       const result = this.#callHandler(key, type, id, payload);
@@ -106,12 +111,21 @@ export class Scheduler {
     this.#requestCallbacks ??= [];
   }
 
+  /** Suspends the queues and queues new input too, across checkpoints, until `resumeRequests`. */
+  withholdEvents(): void {
+    this.#withholdsEvents = true;
+    this.suspendRequests();
+    this.suspendQueues();
+  }
+
   resumeRequests(): void {
+    this.#withholdsEvents = false;
     for (const resume of this.#requestCallbacks ?? []) resume();
     this.#requestCallbacks = undefined;
   }
 
   resumeQueues(): void {
+    if (this.#withholdsEvents) return;
     for (const resume of this.#resumeCallbacks ?? []) resume();
     this.#resumeCallbacks = undefined;
   }
@@ -149,7 +163,7 @@ export class Scheduler {
     return new Promise((resolve) => this.#resumeCallbacks?.push(resolve));
   }
 
-  /** Without `result`, the queue starts with a request that is held back. */
+  /** Without `result`, the queue starts with an event that is held back. */
   #startQueue(key: number, id: number, result?: Promise<unknown>): void {
     const queue = new EventQueue(id);
     this.#queues.set(key, queue);
@@ -206,11 +220,14 @@ export class Scheduler {
     const scope = this.#scopes.get(key) ?? createScope();
     if (CLOSE_EVENTS.includes(type)) this.#scopes.delete(key);
     else if (INPUT_EVENTS.includes(type)) this.#scopes.set(key, scope);
+    this.state.holds.isInHandler = true;
     try {
       const result = scope.runInAsyncScope(() => this.handlers[type]?.(id, payload));
       if (isPending(result)) return this.#awaitHandler(key, type, id, result);
     } catch (error) {
       this.#handleError(key, type, id, error);
+    } finally {
+      this.state.holds.isInHandler = false;
     }
   }
 

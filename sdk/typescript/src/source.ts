@@ -24,6 +24,8 @@ const SLICE_BYTES = 128 << 10;
 const SLICE_DURATION_MS = 1;
 const MAX_SNAPSHOT_ATTEMPTS = 5;
 const ABANDON_INTERVAL_MS = 100;
+/** Young work's share of the freeze timeout in a forced move. SIGTERM may allow no second attempt. */
+const FORCED_WAIT_FRACTION = 0.4;
 /** How long new requests wait before the pause. With the pause, they stall for under 2 s. */
 const REQUEST_DELAY_MS = 800;
 
@@ -33,6 +35,8 @@ export class Source {
   #lastStep = Promise.resolve();
   #unansweredCount = 0;
   #isCheckpointRunning = false;
+  /** Known from `Drain`. The test kit has none. */
+  #freezeTimeoutMs = Infinity;
   /** The first failure of this move. Every later request is answered with it. */
   #failure?: Failure;
   #move: MoveInfo = { isForced: false, signal: this.#controller.signal };
@@ -52,6 +56,7 @@ export class Source {
     const { signal } = this.#controller;
     const needsAnswer = type !== Event.Prepare && type !== Event.Track;
     if (type === Event.Prepare) this.#move.isForced = id === 1;
+    if (type === Event.Drain && id > 0) this.#freezeTimeoutMs = id;
     if (needsAnswer) this.#unansweredCount++;
     this.#lastStep = this.#lastStep.then(async () => {
       try {
@@ -119,9 +124,14 @@ export class Source {
     const findBlocker = () => holds.findBlocker(startTime);
     const isLongRunning = holds.findBlocker(startTime - BLOCKING_AGE_MS) !== undefined;
     const cause = await waitForBlockers(findBlocker, isLongRunning ? 0 : BLOCKING_AGE_MS, signal);
+    signal.throwIfAborted();
     if (cause && !isForced) throw new MoveRefusedError(cause);
     this.#checkBlocker();
-    if (!this.service.handleDrain) {
+    if (isForced && !this.service.isBusy && holds.hasYoungEventWork()) {
+      // The pause of a forced move would interrupt the handlers that have started meanwhile.
+      this.scheduler.withholdEvents();
+      await waitForBlockers(() => holds.hasYoungEventWork() || undefined, BLOCKING_AGE_MS, signal);
+    } else if (!this.service.handleDrain) {
       this.scheduler.suspendRequests();
       const findRequest = () => [...this.state.requestHandlers.values()].find((it) => it.isRunning);
       await waitForBlockers(findRequest, cause ? 0 : REQUEST_DELAY_MS, signal);
@@ -159,13 +169,15 @@ export class Source {
     }
   }
 
-  /** Interrupts each hold once it blocks. Holds that always overlap get that time together. */
+  /** Interrupts each hold once it blocks. It interrupts all before the pause times out. */
   #startAbandoningHolds(): NodeJS.Timeout {
     const startTime = performance.now();
+    const timeoutMs = Math.min(this.#freezeTimeoutMs * FORCED_WAIT_FRACTION, BLOCKING_AGE_MS);
+    const deadline = startTime + timeoutMs;
     return setInterval(() => {
-      const time = performance.now() - BLOCKING_AGE_MS;
+      const now = performance.now();
       if (!this.#move.signal.aborted)
-        this.state.holds.abandonHolds(time < startTime ? time : Infinity);
+        this.state.holds.abandonHolds(now < deadline ? now - BLOCKING_AGE_MS : Infinity);
     }, ABANDON_INTERVAL_MS);
   }
 

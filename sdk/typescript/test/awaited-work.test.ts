@@ -140,3 +140,32 @@ test("a service continues after an error in handleAbort", async () => {
   await driver.sendMessage(1, "served");
   await waitUntil(() => driver.listOutput(1).includes("served"));
 });
+
+test("a forced drain withholds new input, and its pause ends a young hold", async () => {
+  let isHoldFinished = false;
+  const driver = await ServiceDriver.start((context) => ({
+    handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
+    handleFreeze() {
+      const hold = context.hold();
+      setTimeout(() => {
+        isHoldFinished = true;
+        hold.release();
+      }, 4900).unref();
+    },
+    snapshot: () => `finished: ${isHoldFinished}`,
+    restore() {},
+  }));
+  const { holder } = driver;
+  for (const text of "abcde") await holder.sendEvent(Event.TextMessage, 1, Buffer.from(text));
+  await holder.copyParts(Event.Prepare, 1);
+  await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
+  await holder.sendEvent(Event.TextMessage, 2, Buffer.from("late"));
+  for (const step of [Event.Checkpoint, Event.Freeze]) {
+    const { payload } = await holder.requestAnswer(step, new Map());
+    assert.match(`${payload}`, /finished: false.*late/s);
+  }
+  await holder.sendEvent(Event.Resume);
+  await waitUntil(() => driver.listOutput(2).includes("late"));
+  await holder.waitUntilIdle();
+  assert.deepEqual(driver.listOutput(1, [Command.SendText, Command.Interrupt]), [..."abcde"]);
+});

@@ -233,6 +233,7 @@ impl Bridge {
     ) {
         self.answers.writable_requests.remove(&stream);
         self.answers.opens.remove(&stream);
+        self.answers.unanswered_requests.remove_request(stream);
         self.window.remove_client(ClientId(stream.0));
         let usage = self.quotas.remove_stream(stream);
         if self.answers.refused_streams.remove(&stream) {

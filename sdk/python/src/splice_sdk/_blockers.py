@@ -16,6 +16,8 @@ POLL_INTERVAL_S = 0.002
 REPORT_INTERVAL_S = 1
 # In the pause of a forced move: the time for the cleanup after an interrupt.
 CLEANUP_WAIT_S = 0.1
+# The share of the freeze timeout that young work gets there. SIGTERM may allow no second attempt.
+FORCED_WAIT_FRACTION = 0.4
 
 
 def list_holds(state: InstanceState, min_age_s: float) -> list[Hold]:
@@ -34,9 +36,22 @@ async def wait_for_current_holds(state: InstanceState) -> None:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def interrupt_holds(state: InstanceState) -> None:
-    """End the holds of a forced move's pause. Each is awaited until it is old enough to block."""
+def has_young_event_work(state: InstanceState) -> bool:
+    earliest_time = monotonic() - DRAIN_TIMEOUT_S
+    return any(hold.is_event_work and time > earliest_time for hold, time in state.holds.items())
+
+
+async def wait_for_event_work(state: InstanceState) -> None:
     deadline = monotonic() + DRAIN_TIMEOUT_S
+    while has_young_event_work(state) and monotonic() < deadline:
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def interrupt_holds(state: InstanceState, start_time: float) -> None:
+    """End the holds of a forced move's pause: old ones at once, and all before it times out."""
+    # The test kit has no freeze timeout.
+    timeout_s = state.freeze_timeout_s * FORCED_WAIT_FRACTION or DRAIN_TIMEOUT_S
+    deadline = start_time + min(timeout_s, DRAIN_TIMEOUT_S)
     interrupted: set[Hold] = set()
     await run_queued_callbacks()
     while state.holds.keys() - interrupted:

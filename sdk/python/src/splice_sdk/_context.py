@@ -71,7 +71,9 @@ class Context:
         self._state.check_thread()
         if not self._state.is_active:
             raise NotActiveError("the service is not active")
-        return Hold(self._state, cause).acquire()
+        hold = Hold(self._state, cause)
+        hold.is_event_work = self._state.is_in_handler
+        return hold.acquire()
 
     async def wait_restartable(self, stream: int, awaitable: Awaitable[T]) -> T:
         """Await `awaitable` in the handler of the request on `stream`, without delaying a move.

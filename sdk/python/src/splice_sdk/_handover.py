@@ -16,7 +16,14 @@ from ._awaiting import (
     run_queued_callbacks,
     wait_until_idle,
 )
-from ._blockers import BlockerMonitor, interrupt_holds, wait_for_current_holds
+from ._blockers import (
+    CLEANUP_WAIT_S,
+    BlockerMonitor,
+    has_young_event_work,
+    interrupt_holds,
+    wait_for_current_holds,
+    wait_for_event_work,
+)
 from ._encoding import encode_frame, encode_ids, encode_payload
 from ._frames import Event, Reply
 from ._scheduler import Scheduler
@@ -74,6 +81,7 @@ class Source:
 
     def _end_tracking(self) -> None:
         self._state.dirty_parts, self._state.is_move_forced = None, False
+        self._scheduler.admit_events()
         if self._state.subscriptions:
             self._state.subscriptions.end_move()
         self._resume_service()
@@ -117,6 +125,10 @@ class Source:
             self._raise_if_aborted()
             self._blockers.check_movable()
             await wait_for_current_holds(self._state)
+            # The pause of a forced move would interrupt the handlers that have started meanwhile.
+            if self._state.is_move_forced and has_young_event_work(self._state):
+                self._scheduler.withhold_events()
+                await wait_for_event_work(self._state)
             self._blockers.check_movable()
             return encode_frame(Reply.DRAINED, 0)
         if event in (Event.FREEZE, Event.CHECKPOINT):
@@ -161,17 +173,21 @@ class Source:
 
     async def _finish_work(self) -> None:
         state = self._state
+        pause_time = time.monotonic()
         state.set_input_withheld(True)
         await resolve_result(self._service.handle_freeze(), "handle_freeze")
-        await self._end_holds()
+        await self._end_holds(pause_time)
         if state.subscriptions:
             await state.subscriptions.cut_input()
-            await self._end_holds()
+            await self._end_holds(pause_time + CLEANUP_WAIT_S)
         self._blockers.check_movable()
 
-    async def _end_holds(self) -> None:
+    async def _end_holds(self, start_time: float) -> None:
         self._raise_if_aborted()
-        await (interrupt_holds if self._state.is_move_forced else wait_until_idle)(self._state)
+        if self._state.is_move_forced:
+            await interrupt_holds(self._state, start_time)
+        else:
+            await wait_until_idle(self._state)
         self._raise_if_aborted()
 
     async def _take_snapshot(self) -> bytes:

@@ -30,6 +30,7 @@ class RequestHandler:
         self._state = state
         self._stream = stream
         self._hold = Hold(state, f"the request handler of stream {stream}", self._interrupt_request)
+        self._hold.is_event_work = True
         self._hold.acquire()
         self._is_waiting = False
         self._has_request_ended = False

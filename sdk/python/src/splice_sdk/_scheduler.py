@@ -36,6 +36,13 @@ INPUT_EVENTS = {
     Event.FINISH,
     Event.DATAGRAM,
 }
+# What `withhold_events` queues. The other events may end work that is running.
+WITHHELD_EVENTS = INPUT_EVENTS | {
+    Event.OPEN,
+    Event.HTTP_REQUEST,
+    Event.WEBSOCKET_UPGRADE,
+    Event.TIMER,
+}
 
 Handler = Callable[[int, bytes], object]
 
@@ -66,18 +73,28 @@ class Scheduler:
         state.discard_input = self.closed_ids.add
         # By connection: a close that waits for the handlers of its streams, and its task.
         self._delayed_closes: dict[int, tuple[bytes, asyncio.Task[None]]] = {}
+        self._withholds_events = False
         self._resumed = asyncio.Event()
         self._resumed.set()
 
     def schedule_event(self, key: int, event: int, frame_id: int, payload: bytes) -> None:
         if key in self._queues:
             self._enqueue_event(key, event, payload)
+        elif self._withholds_events and event in WITHHELD_EVENTS:
+            self._start_queue(key, event, frame_id, None)
+            self._enqueue_event(key, event, payload)
         elif (awaitable := self._call_handler(key, event, frame_id, payload)) is not None:
-            cause = f"a handler of {'stream or connection' if key > 0 else 'timer'} {frame_id}"
-            hold = Hold(self._state, cause, partial(self._interrupt_handler, key)).acquire()
-            coroutine = self._drain_queue(key, event, frame_id, awaitable, hold)
-            # Unlike `create_task`, this never starts eagerly.
-            self._queues[key] = EventQueue(frame_id, asyncio.Task(coroutine))
+            self._start_queue(key, event, frame_id, awaitable)
+
+    def _start_queue(
+        self, key: int, event: int, frame_id: int, awaitable: Awaitable[object] | None
+    ) -> None:
+        cause = f"a handler of {'stream or connection' if key > 0 else 'timer'} {frame_id}"
+        hold = Hold(self._state, cause, partial(self._interrupt_handler, key)).acquire()
+        hold.is_event_work = True
+        coroutine = self._drain_queue(key, event, frame_id, awaitable, hold)
+        # Unlike `create_task`, this never starts eagerly.
+        self._queues[key] = EventQueue(frame_id, asyncio.Task(coroutine))
 
     def get_task(self, key: int) -> asyncio.Task[None] | None:
         """Return the task that runs the handlers of `key`, if one is unfinished."""
@@ -112,7 +129,16 @@ class Scheduler:
         self._resumed.clear()
 
     def resume_queues(self) -> None:
-        self._resumed.set()
+        if not self._withholds_events:
+            self._resumed.set()
+
+    def withhold_events(self) -> None:
+        """Suspend the queues and queue new input too, across checkpoints, until `admit_events`."""
+        self._withholds_events = True
+        self.suspend_queues()
+
+    def admit_events(self) -> None:
+        self._withholds_events = False
 
     def export_events(self) -> bytes:
         """Encode the queued events. Each `Ping` is answered instead, which unpauses its stream."""
@@ -191,12 +217,15 @@ class Scheduler:
                 return None
             if event in CLOSE_EVENTS:
                 self.closed_ids.discard(key)
+        self._state.is_in_handler = True
         try:
             result = self._handlers[event](frame_id, payload)
             return None if result is None else get_awaitable(result)
         except SERVICE_ERRORS:
             self._handle_error(key, event, frame_id)
             return None
+        finally:
+            self._state.is_in_handler = False
 
     async def _drain_queue(
         self, key: int, event: int, frame_id: int, awaitable: Awaitable[object] | None, hold: Hold

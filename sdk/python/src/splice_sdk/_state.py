@@ -49,6 +49,8 @@ class InstanceState:
         # Commands and `mark_dirty` calls while inactive. Each is evidence of a state change.
         self.inactive_operation_count = 0
         self.is_move_forced = False
+        # Set during the synchronous call of a client's or timer's handler.
+        self.is_in_handler = False
         # Known from the first `Drain`.
         self.freeze_timeout_s = 0.0
         # From the start of a pause until its end, what reads input on its own must wait.
@@ -138,6 +140,8 @@ class Hold:
 
     # A forced move interrupts such a hold first, because other holds may wait for it.
     blocks_others = False
+    # Whether a client's or timer's event has started the work, so that withholding events ends it.
+    is_event_work = False
 
     def __init__(
         self,

@@ -156,8 +156,8 @@ export class Instance {
   }
 
   /** Sends a step of a move, applies the parts before its answer to `parts`, and returns the answer. */
-  async requestAnswer(type: Event, parts: Parts, payload?: Buffer): Promise<Frame> {
-    await this.sendEvent(type, 0, payload);
+  async requestAnswer(type: Event, parts: Parts, payload?: Buffer, id = 0): Promise<Frame> {
+    await this.sendEvent(type, id, payload);
     for (;;) {
       const reply = await this.#takeReply(`the answer to ${Event[type]}`);
       if (reply.type === Reply.Failed || reply.type === Reply.Refused)

@@ -178,14 +178,15 @@ class AsgiService(Service):
         return _engine_io.find_blocker() or (describe_feed(codes[0]) if codes else None)
 
     async def handle_drain(self) -> None:
-        """Stop new work, so that overlapping work ends. Messages wait only for slow handlers."""
+        """Stop new work, so that overlapping work ends. Slow handlers or force stop messages."""
         instance = self._host.instance
         if self._globals:
             await self._globals.prepare_capture()
         self._holds_requests = True
         await self._host.tasks.wait_for_callbacks()
         await wait_for_current_holds(instance)
-        if set(list_holds(instance, SLOW_WORK_AGE_S)) - set(list_holds(instance, DRAIN_TIMEOUT_S)):
+        slow_holds = set(list_holds(instance, SLOW_WORK_AGE_S))
+        if instance.is_move_forced or slow_holds - set(list_holds(instance, DRAIN_TIMEOUT_S)):
             instance.withholds_input = True
             await wait_for_current_holds(instance)
 
