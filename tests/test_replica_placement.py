@@ -39,14 +39,14 @@ def test_replica_uses_another_domain_and_is_reported_when_none_is_left(tmp_path:
         wait_until(lambda: read_leader_metric(cluster, "unprotected_services") == 1, "the metric")
         cluster.run_command("host", "uncordon", "host-3")
 
-        os.kill(wait_for_protection(cluster, "game")["holder"]["pid"], signal.SIGKILL)
+        os.kill(wait_for_protection(cluster, "game")["holder"]["pid"], signal.SIGABRT)
         wait_until(lambda: read_leader_metric(cluster, "failovers_total") == 1, "the failover")
         service = wait_for_protection(cluster, "game")
         assert (service["holder"]["host"], service["generation"]) == ("host-3", 1)
         [failover] = cluster.run_json("status")["failovers"]
         assert (failover["source_host"], failover["target_host"]) == ("host-1", "host-3")
 
-        os.kill(service["holder"]["pid"], signal.SIGKILL)
+        os.kill(service["holder"]["pid"], signal.SIGABRT)
         wait_until(lambda: read_leader_metric(cluster, "takeovers_total") == 1, "the takeover")
 
 

@@ -22,8 +22,12 @@ use crate::announcement::Announcer;
 
 /// Tags the addresses that an agent added (`proto 0x53` in `ip address`). It removes no others.
 const ADDRESS_TAG: AddressProtocol = AddressProtocol::Other(0x53);
-/// An announcement may be lost, so it is repeated after each of these delays.
-const ANNOUNCEMENT_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(500)];
+/// An announcement may be lost, so it is repeated after each of these delays. They cover the time
+/// for which Linux may trust the former owner's MAC address, and grow to limit the broadcasts.
+const ANNOUNCEMENT_DELAYS_MS: [u64; 18] = [
+    50, 450, 500, 1_000, 1_000, 1_000, 1_000, 2_000, 2_000, 2_000, 3_000, 3_000, 4_000, 4_000,
+    5_000, 5_000, 5_000, 5_000,
+];
 const REMOVAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Keeps an IP on the interface while any instance uses one of its ports.
@@ -139,11 +143,12 @@ impl AddressManager {
 
     async fn repeat_announcement(self: Arc<Self>, ip: IpAddr) {
         let Some(interface) = &self.interface else { return };
-        for delay in ANNOUNCEMENT_DELAYS {
-            sleep(delay).await;
-            if self.state.lock().await.users.contains_key(&ip) {
-                interface.announce_ip(ip);
+        for delay_ms in ANNOUNCEMENT_DELAYS_MS {
+            sleep(Duration::from_millis(delay_ms)).await;
+            if !self.state.lock().await.users.contains_key(&ip) {
+                return;
             }
+            interface.announce_ip(ip);
         }
     }
 }

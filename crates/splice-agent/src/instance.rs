@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::future::try_join;
 use splice_api::{
     AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, FINISH_FILE_PATH,
-    OUTPUT_SEPARATOR, strip_process_output,
+    OUTPUT_SEPARATOR, UNKNOWN_EXIT_REASON, strip_process_output,
 };
 use splice_proto::id::{Epoch, InstanceId};
 use tokio::{
@@ -71,7 +71,7 @@ struct Supervisor {
 impl Supervisor {
     async fn run(mut self, origin: Origin) {
         let reason = match origin {
-            Origin::Exited => "the process exited while the agent was not running".into(),
+            Origin::Exited => format!("{UNKNOWN_EXIT_REASON} while the agent was not running"),
             Origin::Adopted(process) => {
                 tracing::info!(pid = process.record().pid, "adopted the instance");
                 let relay = OutputRelay::adopt(self.instance_id, self.log.clone());
@@ -179,7 +179,7 @@ impl Supervisor {
         }
         let status = process.reap_group().await;
         host.metrics.instances.dec();
-        let reason = status.map_or("the process exited".into(), |status| {
+        let reason = status.map_or(UNKNOWN_EXIT_REASON.into(), |status| {
             format!("the process ended with {status}")
         });
         let directory = host.directory.instance_path(self.instance_id);

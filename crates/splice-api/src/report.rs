@@ -16,6 +16,17 @@ pub fn strip_process_output(reason: &str) -> &str {
     reason.split_once(OUTPUT_SEPARATOR).map_or(reason, |(summary, _)| summary)
 }
 
+/// In the reason of an abort, it precedes the error of the target's restore.
+pub const RESTORE_FAILURE_REASON: &str = "the target cannot restore the checkpoint";
+/// The start of the reason of an exit whose status the agent could not collect.
+pub const UNKNOWN_EXIT_REASON: &str = "the process exited";
+
+/// Returns whether `reason` describes an exit by SIGKILL, or one that the loss of the host explains.
+pub fn is_external_kill(reason: &str) -> bool {
+    let reason = strip_process_output(reason);
+    reason.contains("(SIGKILL)") || reason.contains(UNKNOWN_EXIT_REASON)
+}
+
 /// A fact about the instance that the caller's certificate names.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -75,6 +86,9 @@ pub enum InstanceReport {
     /// The released placement of `epoch` waits for a gateway with clients that has not followed its
     /// redirect. It needs `InstanceView::min_redirect_epoch`.
     RedirectExtended { epoch: Epoch },
+    /// The holder has received `InstanceView::replica_query`, but its event loop is busy or, with
+    /// `is_isolated`, it hears no gateway. It needs `InstanceView::accepts_move_protection`.
+    ReplicaQueryDeferred { query: MapVersion, is_isolated: bool },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -22,6 +22,9 @@ import { checkWellFormed, normalizePayload } from "./values.js";
 // One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
 const SLICE_BYTES = 128 << 10;
 const SLICE_DURATION_MS = 1;
+/** Replication starts only after the handlers and holds of this age have ended. */
+const SLOW_HOLD_AGE_MS = 1000;
+const SLOW_HOLD_POLL_INTERVAL_MS = 20;
 const MAX_SNAPSHOT_ATTEMPTS = 5;
 const ABANDON_INTERVAL_MS = 100;
 /** Young work's share of the freeze timeout in a forced move. SIGTERM may allow no second attempt. */
@@ -99,8 +102,9 @@ export class Source {
 
   async #runStep(type: Event): Promise<void> {
     switch (type) {
-      case Event.Prepare:
       case Event.Track:
+        return this.#startReplication();
+      case Event.Prepare:
         return this.#markAllPartsDirty();
       case Event.Drain:
         return this.#drainService();
@@ -113,6 +117,15 @@ export class Source {
     }
     await this.#copyParts(SLICE_BYTES, SLICE_DURATION_MS);
     this.#sendAnswer(Reply.Copied, this.state[this.#dirtyPartsField]?.size ?? 0);
+  }
+
+  /** Waits for slow work first, because the first checkpoint would stall every client for it. */
+  async #startReplication(): Promise<void> {
+    const latestTime = performance.now() - SLOW_HOLD_AGE_MS;
+    while (this.state.holds.findBlocker(latestTime)) {
+      await setTimeout(SLOW_HOLD_POLL_INTERVAL_MS, undefined, { signal: this.#move.signal });
+    }
+    await this.#markAllPartsDirty();
   }
 
   /** Waits for the work that is running now. What starts later is expected to fit in the pause. */

@@ -21,6 +21,8 @@ const SETTLE_TIME_MS: u64 = 300;
 /// Every service runs outside a failed host within this time after control is available, plus
 /// what earlier delays have added to the instances' timeouts.
 const FAILOVER_TIMEOUT_MS: u64 = 1_500;
+/// The limit of that addition, whatever the instances report: their timeout grows from 0.2 to 1 s.
+const MAX_EXTENSION_MS: u64 = 800;
 /// A replica that answers only probes is dropped within this time after a checkpoint.
 const STALL_TIMEOUT_MS: u64 = 2_800;
 /// The same for a replica whose event loop is blocked.
@@ -120,7 +122,8 @@ impl World {
         // A short pause or cut may end before any timeout. A killed host stays away for longer.
         let kind = environment.draw_index(5);
         let extension = instances.values().map(|it| it.get_timeout_extension()).max();
-        let timeout_ms = FAILOVER_TIMEOUT_MS + extension.unwrap_or_default().as_millis() as u64;
+        let timeout_ms = FAILOVER_TIMEOUT_MS
+            + MAX_EXTENSION_MS.min(extension.unwrap_or_default().as_millis() as u64);
         let max_extra_ms = [2_000, 5_500][usize::from(kind != 0 && environment.draw_bool(0.6))];
         let extra_ms = environment.draw_index(max_extra_ms) as u64;
         let until_ms = available_ms + extra_ms + if kind == 0 { timeout_ms } else { 0 };
@@ -236,6 +239,7 @@ impl World {
     fn inject_delay_spikes(&mut self, service_id: ServiceId) {
         let (mut instance_ids, should_cut_control) =
             (BTreeSet::new(), self.environment.now_ms.is_multiple_of(2));
+        let failover_count = self.get_service(service_id).failover_count;
         for _ in 0..SPIKE_COUNT {
             let until_ms = self.environment.now_ms + 100 + self.environment.draw_index(900) as u64;
             for (id, instance) in &mut self.instances {
@@ -249,6 +253,10 @@ impl World {
             }
             self.run_until(until_ms + 300);
         }
+        assert!(
+            should_cut_control || self.get_service(service_id).failover_count == failover_count,
+            "P9: a delay deposed a holder that reaches control"
+        );
         let replacement_count = instance_ids.len().saturating_sub(2);
         // Even without a cut, a report to control can be late.
         let max_count = if should_cut_control { MAX_SPIKE_REPLACEMENT_COUNT } else { 1 };
@@ -292,7 +300,8 @@ impl World {
         while self.instances.contains_key(&replica_id) && self.instances[&holder_id].is_gated() {
             let (holder, now_ms) = (&self.instances[&holder_id], self.environment.now_ms);
             if holder.is_awaiting_replica() {
-                let extension_ms = holder.get_timeout_extension().as_millis() as u64;
+                let extension_ms =
+                    MAX_EXTENSION_MS.min(holder.get_timeout_extension().as_millis() as u64);
                 if deadline_ms.is_none() && wait_count < 2 {
                     deadline_ms = Some(now_ms + timeout_ms + 2 * extension_ms);
                     wait_count += 1;

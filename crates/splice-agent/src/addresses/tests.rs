@@ -97,3 +97,18 @@ async fn only_ips_that_an_agent_added_are_removed() {
     AddressManager::open(Some("eth0")).unwrap().adopt_addresses(&[]).await.unwrap();
     assert!(host.has_ip(host_ip) && !host.has_ip(added_ip));
 }
+
+#[tokio::test]
+async fn neighbor_that_misses_the_first_announcements_gets_a_later_one() {
+    let Some((_host, neighbor)) = create_namespaces() else { return };
+    let manager = AddressManager::open(Some("eth0")).unwrap();
+    manager.add_address(InstanceId(1), "10.0.0.7:7000".parse().unwrap()).await.unwrap();
+    sleep(Duration::from_millis(1_500)).await;
+    neighbor.run_ip("neighbor replace 10.0.0.7 dev eth0 lladdr 02:00:00:00:00:99 nud reachable");
+    let announcement = async {
+        while !neighbor.run_ip("neighbor show 10.0.0.7").contains(HOST_MAC) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(15), announcement).await.unwrap();
+}

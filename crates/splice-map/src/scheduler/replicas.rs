@@ -5,6 +5,7 @@ use splice_api::{ApiError, ErrorCode, ReplicaState, ServiceSpec};
 use super::{
     Observation, Scheduler,
     capacity::{Blocker, Capacity},
+    loss::has_recent_heartbeat,
 };
 use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::ServiceRecord};
 
@@ -14,6 +15,8 @@ use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::
 /// It can be long, because a holder that receives nothing soon sends nothing over TCP either, and
 /// its replica then asks for the promotion.
 const HOLDER_ANSWER_TIMEOUT_MS: u64 = 1_000;
+/// After this time, no gateway still reports an answer that the holder sent before a query.
+const DEFERRED_QUERY_TIMEOUT_MS: u64 = 3_000;
 /// A replica has at least this time to start on a host that has missed heartbeats.
 const MIN_START_TIMEOUT_MS: u64 = 1_000;
 /// A replica that is ready reports its support within this time, unless it is built on release 0.2.0.
@@ -100,6 +103,16 @@ impl<'a> Observation<'a> {
                     reason: format!("it was not in sync in {timeout_ms} ms"),
                 }
             }
+            ReplicaState::InSync if service.replication.is_query_deferred() => {
+                let query = replica.query.as_ref()?;
+                self.has_elapsed(query.asked_at_ms, DEFERRED_QUERY_TIMEOUT_MS).then_some(())?;
+                if query.has_replica_answered && !self.is_holder_reachable_or_busy(service) {
+                    ReplicaStep::ExpireQuery { query: query.version }
+                } else {
+                    let reason = "it did not hear the running holder".to_owned();
+                    ReplicaStep::Abandon { epoch, reason }
+                }
+            }
             ReplicaState::InSync => {
                 let query = replica.query.as_ref().filter(|query| query.has_replica_answered)?;
                 self.has_elapsed(query.asked_at_ms, HOLDER_ANSWER_TIMEOUT_MS).then_some(())?;
@@ -119,6 +132,14 @@ impl<'a> Observation<'a> {
         let step = ReplicaStep::Release { epoch: replica.first_placement.epoch };
         self.has_elapsed(target.launched_at_ms, timeout_ms)
             .then(|| Decision::Replicate { service_id: service.id(), step })
+    }
+
+    fn is_holder_reachable_or_busy(&self, service: &ServiceRecord) -> bool {
+        self.is_heard_by_gateway(service)
+            || service.get_holder().is_some_and(|holder| {
+                self.heartbeats.unresponsive_ms.contains_key(&holder.id())
+                    && has_recent_heartbeat(*self, holder)
+            })
     }
 
     /// Gives up on the replica of a move's target if it delays the grant.

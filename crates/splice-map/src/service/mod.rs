@@ -218,6 +218,7 @@ impl ServiceRecord {
         let is_suspected =
             self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))
                 || self.recovery.holder_fault.is_some()
+                || self.replication.is_query_deferred()
                 || (self.recovery.query.is_some() && !cluster.is_version_1());
         self.suspected_version =
             is_suspected.then_some(self.suspected_version.unwrap_or(cluster.version));

@@ -4,7 +4,10 @@
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::{AddressPolicy, AddressState, Directive, Failover, ReplicaState};
+use splice_api::{
+    AddressPolicy, AddressState, Directive, Failover, RESTORE_FAILURE_REASON, ReplicaState,
+    is_external_kill,
+};
 use splice_proto::{
     id::{Epoch, InstanceId, MapVersion},
     route::Placement,
@@ -18,6 +21,12 @@ use crate::{Since4, Stored, state::Cluster};
 
 /// A second exit of the holder within this time is a takeover, which discards poison input.
 const REPEATED_EXIT_PERIOD_MS: u64 = 60_000;
+/// A kill of the holder counts as its own exit only if it ends a series of this length, in which
+/// each follows the previous one within [`KILL_SERIES_GAP_MS`], as when input exhausts the memory.
+const MAX_KILL_SERIES_LENGTH: u32 = 10;
+const KILL_SERIES_GAP_MS: u64 = 2_000;
+/// A replica that does not hear its holder repeats its request within this time.
+const PROMOTION_REQUEST_VALIDITY_MS: u64 = 2_500;
 /// A replica that was in sync for this long resets the failure count.
 const STABLE_SYNC_MS: u64 = 1_000;
 /// The number of hosts with recent failures that the next replica avoids.
@@ -34,6 +43,12 @@ pub(crate) struct Replication {
     pub failover_count: u32,
     /// When a failover last followed an exit of the service's own process.
     exited_at_ms: Option<u64>,
+    /// The digest of a replaced program that could not restore this service's state.
+    #[serde(with = "As::<Since4>")]
+    incompatible_digest: Option<u64>,
+    /// When the holder was last killed, and the length of the series that this kill ended.
+    #[serde(with = "As::<Since4>")]
+    kill_series: (u64, u32),
     /// Since when the service has had no replica in sync, although it asks for one.
     pub unprotected_since_ms: Option<u64>,
     /// Consecutive replicas that failed before they were stable.
@@ -71,6 +86,8 @@ pub(crate) struct ReplicaRecord {
     /// It has the checkpoint of a move, and the holder has not yet reported one of its own.
     #[serde(with = "As::<Since4>")]
     pub is_unconfirmed: bool,
+    #[serde(with = "As::<Since4>")]
+    pub promotion_requested_at_ms: Option<u64>,
 }
 
 impl ReplicaRecord {
@@ -81,6 +98,7 @@ impl ReplicaRecord {
             changed_at_ms: cluster.time_ms,
             query: None,
             is_unconfirmed: false,
+            promotion_requested_at_ms: None,
         }
     }
 }
@@ -99,6 +117,9 @@ pub(crate) struct ReplicaQuery {
     acknowledging_id: Option<InstanceId>,
     /// The replica is dropped even if both instances are healthy.
     is_release_requested: bool,
+    /// The holder's process runs, so the replica wins only if no gateway hears the holder.
+    #[serde(with = "As::<Since4>")]
+    pub is_deferred: bool,
 }
 
 impl ReplicaQuery {
@@ -111,6 +132,7 @@ impl ReplicaQuery {
             has_replica_answered: false,
             acknowledging_id: None,
             is_release_requested: false,
+            is_deferred: false,
         }
     }
 
@@ -130,7 +152,7 @@ pub enum ReplicaStep {
     Defer {
         waiting_for: String,
     },
-    /// Gives up on the replica of `epoch`, unless it is in sync.
+    /// Gives up on the replica of `epoch`, unless it is in sync and has no deferred query.
     Abandon {
         epoch: Epoch,
         reason: String,
@@ -165,6 +187,10 @@ impl Replication {
 
     pub fn get_query(&self) -> Option<&ReplicaQuery> {
         self.replica.as_ref()?.query.as_ref()
+    }
+
+    pub fn is_query_deferred(&self) -> bool {
+        self.get_query().is_some_and(|query| query.is_deferred)
     }
 
     /// Returns the placement to which the holder sends checkpoints.
@@ -226,6 +252,15 @@ impl ServiceRecord {
         self.spec.replicas > 0 && !self.is_deleted && !self.recovery.is_finished
     }
 
+    /// Returns whether the replica stays until the output of a finished service has drained. A
+    /// holder of release 0.3.0 does not checkpoint its finish.
+    fn is_finish_replicated(&self) -> bool {
+        self.spec.replicas > 0
+            && !self.is_deleted
+            && self.replication.is_in_sync()
+            && self.get_holder().is_some_and(|holder| holder.can_checkpoint_in_move.is_some())
+    }
+
     pub fn is_unprotected(&self) -> bool {
         self.is_replicated() && !self.replication.is_in_sync()
     }
@@ -258,7 +293,8 @@ impl ServiceRecord {
                 self.replication.waiting_for = Some(waiting_for).filter(|_| self.needs_replica());
             }
             ReplicaStep::Abandon { epoch, reason } => {
-                if !self.replication.is_in_sync() && self.replication.find_replica(epoch).is_some()
+                if (!self.replication.is_in_sync() || self.replication.is_query_deferred())
+                    && self.replication.find_replica(epoch).is_some()
                 {
                     self.fail_replica(reason, cluster);
                 } else if self
@@ -284,7 +320,10 @@ impl ServiceRecord {
             ReplicaStep::ExpireQuery { query } => {
                 let open = self.replication.get_query();
                 if open.is_some_and(|it| it.version == query && it.has_replica_answered) {
-                    let reason = "the holder lost its replica, and does not answer control";
+                    let reason = match self.replication.is_query_deferred() {
+                        true => "neither the replica nor a gateway hears the holder",
+                        false => "the holder lost its replica, and does not answer control",
+                    };
                     self.promote_replica(reason, cluster);
                 }
             }
@@ -331,6 +370,9 @@ impl ServiceRecord {
     pub(super) fn request_promotion(&mut self, epoch: Epoch, cluster: &Cluster) {
         if let Some(query) = self.open_replica_query(epoch, cluster) {
             query.is_promotion_requested = true;
+        }
+        if let Some(replica) = self.replication.find_replica(epoch) {
+            replica.promotion_requested_at_ms = cluster.is_version_4().then_some(cluster.time_ms);
         }
     }
 
@@ -381,6 +423,28 @@ impl ServiceRecord {
         } else if *query.acknowledging_id.get_or_insert(instance_id) != instance_id {
             replica.query = None;
         }
+        Some(())
+    }
+
+    /// Leaves the query of `version` to the scheduler. An isolated holder still wins against a
+    /// replica that does not ask for its promotion, because that one is probably dead.
+    pub(super) fn defer_replica_query(
+        &mut self,
+        instance_id: InstanceId,
+        version: MapVersion,
+        is_isolated: bool,
+        cluster: &Cluster,
+    ) -> Option<()> {
+        let is_holder = self.is_holder(instance_id);
+        let replica = self.replication.replica.as_mut().filter(|_| is_holder)?;
+        let query = replica.query.as_mut().filter(|query| query.version == version)?;
+        let is_contested = !query.is_for_release()
+            && (replica.promotion_requested_at_ms)
+                .is_some_and(|at_ms| cluster.time_ms < at_ms + PROMOTION_REQUEST_VALIDITY_MS);
+        if is_isolated && !is_contested {
+            return self.handle_replica_answer(instance_id, version, cluster);
+        }
+        query.is_deferred = !query.is_for_release();
         Some(())
     }
 
@@ -440,6 +504,16 @@ impl ServiceRecord {
         cluster: &mut Cluster,
     ) -> Option<()> {
         let now_ms = cluster.time_ms;
+        if cluster.is_version_4() && is_external_kill(reason) {
+            let (killed_at_ms, length) = &mut self.replication.kill_series;
+            let is_in_series = now_ms.abs_diff(*killed_at_ms) < KILL_SERIES_GAP_MS;
+            (*killed_at_ms, *length) = (now_ms, if is_in_series { *length + 1 } else { 1 });
+            if *length < MAX_KILL_SERIES_LENGTH {
+                self.promote_replica(reason, cluster)?;
+                self.fail_open_trial(reason, cluster);
+                return Some(());
+            }
+        }
         let exited_at_ms = self.replication.exited_at_ms;
         if exited_at_ms.is_some_and(|at_ms| now_ms.saturating_sub(at_ms) < REPEATED_EXIT_PERIOD_MS)
         {
@@ -463,6 +537,10 @@ impl ServiceRecord {
         let target = self.get_replica()?;
         let epoch = target.first_placement.epoch.max(self.replication.promotion_epoch);
         let (placement, build) = (Placement { epoch, ..target.first_placement }, target.build);
+        // An evacuation has released this replica, and has no move for its service.
+        let is_evacuated = cluster.is_version_4()
+            && self.replication.get_query().is_some_and(|query| query.is_release_requested)
+            && cluster.hosts.get(&target.host).is_some_and(|host| host.is_cordoned);
         cluster.record_failover(Failover {
             service: self.spec.name.clone(),
             epoch: placement.epoch,
@@ -495,6 +573,9 @@ impl ServiceRecord {
         (replication.failure_count, replication.last_failure) = (0, None);
         replication.failover_count = replication.failover_count.saturating_add(1);
         replication.add_failed_host(source_host);
+        if is_evacuated {
+            self.ensure_move_requested(cluster);
+        }
         Some(())
     }
 
@@ -532,7 +613,35 @@ impl ServiceRecord {
         }
     }
 
+    /// Remembers the program of the target of `epoch`, if `reason` says that its restore has failed.
+    pub(super) fn record_restore_failure(&mut self, epoch: Epoch, reason: &str, cluster: &Cluster) {
+        if let Some(target) = self.get_successor().filter(|it| it.first_placement.epoch == epoch)
+            && target.build.program_digest != self.revisions.running.program_digest
+            && reason.contains(RESTORE_FAILURE_REASON)
+            && cluster.is_version_4()
+        {
+            self.replication.incompatible_digest = Some(target.build.program_digest);
+        }
+    }
+
+    /// Gives up a replica whose program differs from the holder's, and is known to fail.
+    fn drop_incompatible_replica(&mut self, cluster: &Cluster) -> Option<()> {
+        let digest = self.get_replica()?.build.program_digest;
+        if self.replication.incompatible_digest? != digest
+            || digest == self.revisions.running.program_digest
+        {
+            return None;
+        }
+        match self.replication.is_in_sync() {
+            true => self.release_replica(cluster),
+            false => self
+                .fail_replica("its program has failed to restore the state".to_owned(), cluster)?,
+        }
+        Some(())
+    }
+
     pub(super) fn end_replication(&mut self) {
+        self.replication.incompatible_digest = None;
         self.replication.promotion_version = None;
         self.drop_replica();
         self.drop_next_replica();
@@ -554,14 +663,17 @@ impl ServiceRecord {
     }
 
     pub(super) fn advance_replication(&mut self, cluster: &mut Cluster) {
-        if !self.is_replicated() {
+        self.drop_incompatible_replica(cluster);
+        if !self.is_replicated() && !self.is_finish_replicated() {
             self.drop_replica();
         }
         if !self.is_replicated() || self.get_active_move().is_none() {
             self.drop_next_replica();
         }
         let query = self.replication.get_query();
-        if query.is_some_and(|it| it.is_promotion_requested && it.has_replica_answered) {
+        if query.is_some_and(|it| {
+            it.is_promotion_requested && it.has_replica_answered && !it.is_deferred
+        }) {
             self.promote_replica("the replica does not hear the holder", cluster);
         }
         if let Some(target) = self.get_ungranted_target().filter(|_| cluster.is_version_3()) {

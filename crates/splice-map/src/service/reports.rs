@@ -31,6 +31,7 @@ impl ServiceRecord {
             InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault } => {
                 if self.is_holder(instance_id) {
                     let reason = truncate_reason(reason);
+                    self.record_restore_failure(epoch, &reason, cluster);
                     let failure = AttemptFailure { reason, is_retryable, is_service_fault };
                     self.abort_grant(epoch, failure, cluster);
                 }
@@ -87,6 +88,9 @@ impl ServiceRecord {
                 if self.is_replica(instance_id) {
                     self.request_promotion(epoch, cluster);
                 }
+            }
+            InstanceReport::ReplicaQueryDeferred { query, is_isolated } => {
+                self.defer_replica_query(instance_id, query, is_isolated, cluster);
             }
             InstanceReport::ReplicaQueryAnswered { query } => {
                 self.handle_replica_answer(instance_id, query, cluster);

@@ -724,3 +724,82 @@ fn url_stays_pending_while_a_gateway_can_reach_a_deposed_holder() {
         assert_eq!(fleet.get_service("new").pending_listen.len(), expected_pending_count);
     }
 }
+
+#[test]
+fn kills_of_the_holder_discard_the_replica_only_in_a_fast_series() {
+    for reason in [
+        "the process ended with signal: 9 (SIGKILL)",
+        "the process exited while the agent was not running",
+    ] {
+        for (gap_ms, expected_takeover_count) in [(2_000, 0), (0, 1)] {
+            let mut fleet = create_fleet();
+            for _ in 0..11 {
+                assert_eq!(fleet.count_takeovers(), 0, "{reason}");
+                let Instance { instance_id, host, .. } = fleet.get_holder("s0");
+                fleet.report_as_agent(
+                    &host,
+                    AgentReport::Exited { instance_id, reason: reason.into() },
+                );
+                run_until_protected(&mut fleet);
+                fleet.run_for(gap_ms);
+            }
+            assert_eq!(fleet.count_takeovers(), expected_takeover_count, "{reason}");
+        }
+    }
+}
+
+#[test]
+fn replica_that_is_promoted_on_an_evacuated_host_moves_away() {
+    let mut fleet = create_fleet();
+    let ((_, replica), host) = (get_pair(&fleet, "s0"), get_replica_host(&fleet, "s0"));
+    fleet.start_operation(Command::Evacuate { host: host.clone(), request: Default::default() });
+    promote_replica(&mut fleet, replica);
+    run_until_protected(&mut fleet);
+    assert!(fleet.list_instances().iter().all(|(name, _)| *name != host));
+}
+
+#[test]
+fn program_that_failed_to_restore_the_state_is_no_replica() {
+    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+    fleet.program_digest = Some(1);
+    fleet.create_services(1, None);
+    fleet.program_digest = Some(2);
+    let holder_id = fleet.get_holder("s0").instance_id;
+    fleet.paused_instances.insert(holder_id);
+    fleet.request_move(build_move("s0"));
+    fleet.run_for(500);
+    let epoch = fleet.get_instance_view(holder_id).route.unwrap().pending.unwrap().target.epoch;
+    let reason = "the target cannot restore the checkpoint: KeyError".to_owned();
+    fleet.report(
+        holder_id,
+        InstanceReport::Aborted { epoch, reason, is_retryable: false, is_service_fault: true },
+    );
+    fleet.paused_instances.clear();
+    fleet.apply(set_replicas(1)).unwrap();
+    fleet.run_for(5_000);
+    assert_contains(fleet.get_service("s0").unprotected_reason, "its program has failed");
+    fleet.program_digest = Some(1);
+    run_until_protected(&mut fleet);
+}
+
+#[test]
+fn deferred_query_promotes_only_if_the_holder_is_unheard_and_not_busy() {
+    for (heard, unresponsive_ms) in [(&["s0"][..], 0), (&[], 2_000), (&[], 0)] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        fleet.report_reachability("g0", heard, &[]);
+        fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+        let query = fleet.get_instance_view(holder_id).replica_query.unwrap();
+        fleet.report(holder_id, InstanceReport::ReplicaQueryDeferred { query, is_isolated: false });
+        answer_query(&mut fleet, replica.instance_id);
+        fleet.tick_for(2_900);
+        assert_eq!(get_pair(&fleet, "s0"), (holder_id, replica));
+        let heartbeat =
+            InstanceHeartbeat { unresponsive_ms: Some(unresponsive_ms), ..Default::default() };
+        fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+        fleet.tick_for(200);
+        let is_promoted = fleet.get_holder("s0").instance_id == replica.instance_id;
+        assert_eq!(is_promoted, heard.is_empty() && unresponsive_ms == 0);
+        assert_eq!(fleet.get_instance_view(holder_id).replica_query, None);
+    }
+}

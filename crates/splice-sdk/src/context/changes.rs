@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use splice_proto::change_map::ChangeMap;
 
 use super::{
-    Context,
+    Context, CopiedBytes,
     keepalive::KeepaliveSnapshot,
     queues::QueueSnapshot,
     table::{Framing, StreamState, StreamTable},
@@ -61,7 +61,8 @@ impl Context {
         let (mut continuations, mut whole_buffers) = (Vec::new(), Vec::new());
         for &id in &stream_ids {
             if let Some((buffer, copied_bytes)) = find_growing_buffer(&mut self.table.streams, id) {
-                let start_index = mem::replace(copied_bytes, buffer.len()) * usize::from(!is_first);
+                let start_index = mem::replace(&mut copied_bytes.at_replica, buffer.len())
+                    * usize::from(!is_first);
                 continuations.extend((start_index > 0).then_some((id, start_index)));
                 whole_buffers.push((id, mem::replace(buffer, buffer[start_index..].to_vec())));
             }
@@ -135,15 +136,21 @@ impl StreamCopies {
     }
 }
 
-/// Returns a stream's incomplete message or request, and how many of its bytes the replica has.
-fn find_growing_buffer(
+/// Returns a stream's incomplete message or request, and how much of it is copied.
+pub(super) fn find_growing_buffer(
     streams: &mut ChangeMap<StreamId, StreamState>,
     id: StreamId,
-) -> Option<(&mut Vec<u8>, &mut usize)> {
-    match &mut streams.get_unmarked_mut(&id)?.framing {
-        Framing::WebSocket { decoder, .. } => decoder.get_message_mut(),
-        Framing::Upload(upload) => Some((&mut upload.bytes, &mut upload.copied_bytes)),
-        _ => None,
+) -> Option<(&mut Vec<u8>, &mut CopiedBytes)> {
+    streams.get_unmarked_mut(&id)?.framing.get_growing_buffer()
+}
+
+impl Framing {
+    pub(super) fn get_growing_buffer(&mut self) -> Option<(&mut Vec<u8>, &mut CopiedBytes)> {
+        match self {
+            Framing::WebSocket { decoder, .. } => decoder.get_message_mut(),
+            Framing::Upload(upload) => Some((&mut upload.bytes, &mut upload.copied_bytes)),
+            _ => None,
+        }
     }
 }
 

@@ -88,7 +88,12 @@ impl Context {
     pub(crate) fn start_table_copy(&mut self) -> Vec<u64> {
         let StreamTable { streams, connections, removed_copies, .. } = &mut self.table;
         removed_copies.clear();
-        streams.iter_mut().for_each(|(_, state)| state.is_copied = false);
+        for (_, state) in streams.iter_mut() {
+            state.is_copied = false;
+            if let Some((_, copied)) = state.framing.get_growing_buffer() {
+                copied.at_target = 0;
+            }
+        }
         connections.iter_mut().for_each(|(_, state)| state.is_copied = false);
         streams.keys().map(|id| id.0).chain(connections.keys().map(|id| id.0)).collect()
     }
@@ -130,7 +135,8 @@ impl Context {
     }
 
     pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
-        let (entries, timers, client_queues, keepalive) = self.table.read_record(record)?;
+        let (mut entries, timers, client_queues, keepalive) = self.table.read_record(record)?;
+        self.complete_entries(&mut entries.0)?;
         self.keepalive.restore_snapshot(keepalive, self.now);
         self.queues.restore_snapshot(client_queues);
         self.timers = Timers::restore(timers, self.now);

@@ -5,13 +5,28 @@ use std::time::Instant;
 use splice_proto::{id::TunnelId, tunnel::Tunnel};
 
 use super::Context;
-use crate::HttpResponse;
+use crate::{HttpResponse, Result, Service};
 
 pub(crate) struct Finish {
     /// Clients that have not taken their output by then are reset.
     pub(crate) deadline: Instant,
     /// The tunnels that have not been idle since the finish.
     undrained_tunnels: Vec<TunnelId>,
+    /// The service finished in the holder that this replica replaces.
+    is_inherited: bool,
+}
+
+/// Takes the events of a replica that continues a finish, whose own service has no state.
+pub(crate) struct FinishedService;
+
+impl Service for FinishedService {
+    fn snapshot(&mut self) -> Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn restore(&mut self, _: &[u8]) -> Result {
+        Ok(())
+    }
 }
 
 impl Context {
@@ -25,10 +40,7 @@ impl Context {
         if self.is_finishing() {
             return;
         }
-        self.finish = Some(Finish {
-            deadline: self.now + self.options.finish_timeout,
-            undrained_tunnels: self.holder.tunnels().map(Tunnel::id).collect(),
-        });
+        self.start_finish(false);
         let mut streams: Vec<_> = (self.table.streams.iter())
             .map(|(&stream, state)| (stream, state.framing.is_incomplete_request()))
             .collect();
@@ -50,11 +62,30 @@ impl Context {
         self.finish.is_some()
     }
 
+    /// Continues the finish of a checkpoint, whose streams are already closed.
+    pub(crate) fn inherit_finish(&mut self) {
+        self.start_finish(true);
+    }
+
+    pub(crate) fn is_finish_inherited(&self) -> bool {
+        self.finish.as_ref().is_some_and(|finish| finish.is_inherited)
+    }
+
+    fn start_finish(&mut self, is_inherited: bool) {
+        self.finish = Some(Finish {
+            deadline: self.now + self.options.finish_timeout,
+            undrained_tunnels: self.holder.tunnels().map(Tunnel::id).collect(),
+            is_inherited,
+        });
+    }
+
     /// Returns whether the gateways need nothing more from a finishing instance, or its time is up.
     ///
     /// A gateway completes a TCP close on its own, but a QUIC close only while it has the tunnel.
     pub(crate) fn poll_finish_drained(&mut self) -> bool {
-        let Some(Finish { deadline, undrained_tunnels }) = &mut self.finish else { return false };
+        let Some(Finish { deadline, undrained_tunnels, .. }) = &mut self.finish else {
+            return false;
+        };
         undrained_tunnels.retain(|&id| self.holder.tunnel(id).is_some_and(|it| !it.is_idle()));
         undrained_tunnels.is_empty() || *deadline <= self.now
     }

@@ -15,6 +15,7 @@ mod output;
 mod queues;
 mod requests;
 mod responses;
+mod stream_details;
 mod sweep;
 mod table;
 
@@ -26,6 +27,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use self::finish::FinishedService;
+pub(crate) use self::stream_details::CopiedBytes;
 pub(crate) use changes::StreamCopies;
 use keepalive::Keepalive;
 use mio::{Interest, Registry, unix::SourceFd};
@@ -109,6 +112,7 @@ pub struct Context {
     next_progress_check: Instant,
     /// Streams whose close waits at their gateway. After a move, that repeats its request.
     resume_requests: BTreeSet<StreamId>,
+    received_details: stream_details::ReceivedDetails,
     /// Scratch space for one decoded WebSocket message.
     payload_buffer: Vec<u8>,
     output_scratch: output::Scratch,
@@ -363,6 +367,7 @@ impl Context {
             next_sweep: now + sweep::SWEEP_INTERVAL,
             next_progress_check: now,
             resume_requests: BTreeSet::new(),
+            received_details: Default::default(),
             payload_buffer: Vec::new(),
             output_scratch: output::Scratch::default(),
             options,

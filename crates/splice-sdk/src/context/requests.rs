@@ -19,9 +19,8 @@ pub(super) struct Upload {
     pub(super) bytes: Vec<u8>,
     head_bytes: usize,
     remaining_body: Body,
-    /// The start of `bytes` that a replica has.
     #[serde(skip)]
-    pub(super) copied_bytes: usize,
+    pub(super) copied_bytes: super::CopiedBytes,
 }
 
 impl Context {
@@ -96,7 +95,7 @@ impl Context {
             bytes: bytes[..head_bytes].to_vec(),
             head_bytes,
             remaining_body,
-            copied_bytes: 0,
+            copied_bytes: Default::default(),
         };
         self.replace_framing(stream, Framing::Upload(Box::new(upload)));
         Ok(())

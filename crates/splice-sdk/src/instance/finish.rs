@@ -27,7 +27,15 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether output must wait, so that no client sees the end of a service that a crash
     /// could still restart.
     pub(super) fn is_finish_unrecorded(&self) -> bool {
-        self.context.is_finishing() && !self.finish.is_recorded_on_host && !self.is_gated()
+        self.context.is_finishing() && !self.finish.is_recorded_on_host && self.is_finish_final()
+    }
+
+    /// Returns whether no failover can return to a state before the finish.
+    fn is_finish_final(&self) -> bool {
+        let replicator = self.replication.replicator.as_ref();
+        !self.is_gated()
+            || self.finish.is_recorded_on_host
+            || replicator.is_some_and(|it| it.is_finish_acknowledged())
     }
 
     pub(super) fn get_finish_deadline(&self) -> Option<Instant> {
@@ -39,20 +47,29 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if !self.context.is_finishing() {
             return;
         }
-        // Until the replica is dropped, a crash is a failover to the state before the finish.
-        if !self.is_gated() && !mem::replace(&mut self.finish.is_recorded_on_host, true) {
+        let is_final = self.is_finish_final();
+        // Clients cannot read what the gate holds back.
+        if (!is_final || self.is_peer_lost() && self.is_blocked())
+            && let Some(finish) = &mut self.context.finish
+        {
+            finish.deadline = self.context.now + self.context.options.finish_timeout;
+        }
+        if is_final && !mem::replace(&mut self.finish.is_recorded_on_host, true) {
             driver.record_finish();
         }
-        if self.finish.can_report && !mem::replace(&mut self.finish.is_reported, true) {
+        if is_final && self.finish.can_report && !mem::replace(&mut self.finish.is_reported, true) {
             driver.queue_report(InstanceReport::Finished);
         }
         if let Some(source) = &self.source {
             self.refuse_move_after_finish(source.epoch);
             self.apply_actions(driver);
         }
-        if self.context.poll_finish_drained() {
+        if self.tasks.is_none() || self.context.poll_finish_drained() {
             self.stop_service(StopReason::Retired);
-            if self.finish.is_committed {
+            if self.finish.is_committed && self.is_gated() {
+                // An exit now would promote the replica.
+                self.request_replica_drop(TransferError::Finished);
+            } else if self.finish.is_committed {
                 self.request_exit(StopReason::Retired);
             }
         }

@@ -125,7 +125,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             // It can be promoted with the checkpoint of the move, which covers no later output.
             self.links.close_gate();
         }
-        self.context.dispatch_resumption(&mut self.service);
+        with_event_handler!(self, |service| self.context.dispatch_resumption(service));
         self.write_links();
         self.end_transfer();
         driver.queue_report(InstanceReport::Active { epoch });

@@ -197,14 +197,18 @@ impl<K: Socket> Links<K> {
         (self.is_gated, self.released_sequence) = (false, self.sequence);
     }
 
-    /// Sends a message that passes the gate because it reveals nothing.
     pub(super) fn send_keepalives(&mut self, links: &[LinkId]) {
+        self.send_ungated(links, LinkMessage::Acknowledge(0));
+    }
+
+    /// Sends a message that passes the gate because it reveals nothing.
+    pub(super) fn send_ungated(&mut self, links: &[LinkId], message: LinkMessage) {
         for &link in links {
             if let Some(socket) = self.find_socket(link)
                 && let Some(channel) = socket.find_channel(link)
             {
                 write_channel(channel, &mut socket.blocked_output, |output| {
-                    Message::Link(LinkMessage::Acknowledge(0)).encode(&[], output)
+                    Message::Link(message.clone()).encode(&[], output)
                 });
             }
         }

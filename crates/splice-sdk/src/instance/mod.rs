@@ -1,5 +1,18 @@
 //! The logic of one instance, from its start to its exit, without sockets, threads or a clock.
 
+/// Evaluates `$call` with the service that takes the events of `$instance`.
+macro_rules! with_event_handler {
+    ($instance:ident, |$service:ident| $call:expr) => {
+        if $instance.context.is_finish_inherited() {
+            let $service = &mut crate::context::FinishedService;
+            $call
+        } else {
+            let $service = &mut $instance.service;
+            $call
+        }
+    };
+}
+
 mod driver;
 mod finish;
 mod handover;
@@ -137,7 +150,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Passes a health check to the service. A move has its own timeouts, so it needs none.
     pub fn poll_health(&mut self) -> Poll<()> {
         self.context.report_move_blocker();
-        match self.is_delivering() || self.is_checkpoint_pending() {
+        let is_serving = self.is_delivering() && !self.context.is_finish_inherited();
+        match is_serving || self.is_checkpoint_pending() {
             true => self.service.poll_health(&mut self.context),
             false => Poll::Ready(()),
         }
@@ -158,14 +172,19 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.read_acknowledgements(driver);
         self.read_relayed_drops(driver);
         self.advance_replica(driver);
+        self.check_gateway_input(driver);
         self.apply_actions(driver);
         if !self.is_paused() {
-            self.links.read_input(&mut self.read_buffer, &mut self.service, &mut self.context);
+            with_event_handler!(self, |service| self.links.read_input(
+                &mut self.read_buffer,
+                service,
+                &mut self.context
+            ));
             self.apply_actions(driver);
         }
         if self.is_delivering() {
             self.run_mailbox_tasks();
-            self.context.dispatch_local_events(&mut self.service);
+            with_event_handler!(self, |service| self.context.dispatch_local_events(service));
         }
         self.advance_finish(driver);
         if self.source.is_some() {
@@ -227,7 +246,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     }
 
     fn run_mailbox_tasks(&mut self) {
-        if let Some(tasks) = &mut self.tasks {
+        if let Some(tasks) = self.tasks.as_mut().filter(|_| !self.context.is_finish_inherited()) {
             self.context.run_tasks(&mut self.service, tasks);
         }
     }
@@ -285,7 +304,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             }
         }
         if self.is_delivering() {
-            self.context.dispatch_notifications(&mut self.service);
+            with_event_handler!(self, |service| self.context.dispatch_notifications(service));
         }
     }
 }

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use splice_api::InstanceReport;
-use splice_proto::id::MapVersion;
+use splice_proto::{frame::LinkMessage, id::MapVersion};
 
 use super::{Driver, Instance, Socket};
 use crate::Service;
@@ -20,6 +20,8 @@ const PERSISTENT_SILENCE: Duration = Duration::from_millis(750);
 /// A replica that still hears its holder answers this much later, because an answer ends its
 /// replication. Control waits longer than this for the holder anyway.
 const UNREQUESTED_ANSWER_DELAY: Duration = Duration::from_millis(500);
+/// A holder is isolated if no gateway has sent anything for this time after its ping.
+const GATEWAY_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct QueryResponder {
@@ -29,6 +31,11 @@ pub(super) struct QueryResponder {
     answer_time: Option<Instant>,
     /// The time of the first query since this instance has reported its peer as lost.
     first_query_time: Option<Instant>,
+    /// When a query made the holder ping its gateways, until one of them sends anything.
+    ping_time: Option<Instant>,
+    /// The query that the holder answers once it hears a gateway.
+    deferred_query: Option<MapVersion>,
+    pub(super) can_defer: bool,
 }
 
 impl QueryResponder {
@@ -63,7 +70,22 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 now + delay
             }
         });
+        if !is_replica && responder.can_defer {
+            responder.ping_time.get_or_insert(now);
+            let links = self.context.holder.extend_link_timeouts();
+            self.links.send_ungated(&links, LinkMessage::Ping);
+        }
         true
+    }
+
+    /// Call it before the links are read.
+    pub(super) fn check_gateway_input(&mut self, driver: &mut impl Driver) {
+        let responder = &mut self.query_responder;
+        if responder.ping_time.take_if(|_| self.links.has_input()).is_some()
+            && let Some(query) = responder.deferred_query.take()
+        {
+            driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
+        }
     }
 
     /// Returns `None` during a restore, which the service's own input advances.
@@ -96,8 +118,15 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && (!self.is_replica() || self.is_replica_restored())
             && let Some(query) = self.query_responder.query
         {
-            self.query_responder.answer_time = None;
-            driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
+            let (responder, now) = (&mut self.query_responder, self.context.now);
+            let is_isolated =
+                responder.ping_time.is_some_and(|it| it + GATEWAY_ANSWER_TIMEOUT <= now);
+            (responder.answer_time, responder.deferred_query) =
+                (None, is_isolated.then_some(query));
+            driver.queue_report(match is_isolated {
+                true => InstanceReport::ReplicaQueryDeferred { query, is_isolated },
+                false => InstanceReport::ReplicaQueryAnswered { query },
+            });
         }
     }
 }

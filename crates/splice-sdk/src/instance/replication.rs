@@ -109,6 +109,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if self.query_responder.is_query_open() && view.replica_query.is_none() {
             self.repeat_request_after_failure();
         }
+        self.query_responder.can_defer |= view.accepts_move_protection;
         self.replication.was_queried |= self.handle_replica_query(view.replica_query, driver);
         let was_requested = self.replication.is_support_requested;
         self.replication.is_support_requested = view.should_report_replica_support;
@@ -246,7 +247,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
         let can_start = self.is_delivering()
             && self.source.is_none()
-            && !self.move_protection.is_abort_deferred;
+            && !self.move_protection.is_abort_deferred
+            && !self.context.is_finishing();
         let Some(replica) = self.replication.next_replica.take_if(|_| can_start) else {
             return Ok(());
         };
@@ -295,13 +297,13 @@ impl<S: Service, K: Socket> Instance<S, K> {
             return Ok(());
         };
         let Some(replicator) = &mut replication.replicator else { return Ok(()) };
-        // No checkpoint can represent a finish, so its output waits until the replica is dropped.
-        let tasks = tasks.as_mut().filter(|_| !context.is_finishing());
-        let tasks = tasks.ok_or(TransferError::Finished)?;
+        if context.is_finishing() && !links.is_gated() {
+            return Err(TransferError::Finished);
+        }
         if !replicator.advance(channel, service, context)? {
             return Ok(());
         }
-        if replicator.is_quiescing() {
+        if let Some(tasks) = tasks.as_mut().filter(|_| replicator.is_quiescing()) {
             context.move_holds.is_pause_waiting = true;
             context.run_tasks(service, tasks);
         }
@@ -331,6 +333,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
             driver.queue_report(InstanceReport::ReplicaInSync { epoch: *epoch });
         }
         Ok(())
+    }
+
+    /// Asks control to drop the replica, which gets checkpoints and probe answers until then.
+    pub(super) fn request_replica_drop(&mut self, error: TransferError) {
+        self.replication.failure.get_or_insert_with(|| error.to_string());
     }
 
     /// Leaves the gate as it is, because the replica may still be promoted.

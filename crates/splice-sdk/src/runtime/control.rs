@@ -12,7 +12,7 @@ use splice_api::{
 };
 use splice_client::{ControlClient, Reporter};
 use splice_identity::Credentials;
-use splice_proto::id::Incarnation;
+use splice_proto::id::{Incarnation, MapVersion};
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     sync::{oneshot, watch},
@@ -30,6 +30,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a stopping instance delays its clients' resets to learn their reason. It allows one
 /// failover from a silent control node.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// It is below the 75 ms after which a replica answers a query.
+const QUERY_DEFERRAL_DELAY: Duration = Duration::from_millis(25);
 
 pub(super) enum ControlEvent {
     View(Box<InstanceView>),
@@ -158,6 +160,21 @@ impl Control {
     }
 }
 
+/// Tells control that this process runs if a replica query stays open, so that a slow handler does
+/// not depose a holder. Control ignores the report from a replica.
+async fn defer_open_queries(
+    reporter: Reporter<InstanceReport>,
+    mut queries: watch::Receiver<Option<MapVersion>>,
+) {
+    while queries.changed().await.is_ok() {
+        tokio::time::sleep(QUERY_DEFERRAL_DELAY).await;
+        if let Some(query) = *queries.borrow_and_update() {
+            reporter
+                .send_report(InstanceReport::ReplicaQueryDeferred { query, is_isolated: false });
+        }
+    }
+}
+
 async fn forward_events(
     client: ControlClient,
     credentials: Credentials,
@@ -168,6 +185,8 @@ async fn forward_events(
     mut inventory: InstanceInventory,
 ) {
     let mut views = client.watch::<InstanceView>(path::INSTANCE_WATCH);
+    let (query_sender, queries) = watch::channel(None);
+    tokio::spawn(defer_open_queries(client.spawn_instance_reporter(), queries));
     loop {
         let event = tokio::select! {
             _ = terminate.recv() => ControlEvent::Terminate,
@@ -175,6 +194,8 @@ async fn forward_events(
                 Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
                     credentials.set_revoked_keys(view.revoked_key_ids.clone());
                     heartbeat_switch.send_replace(view.should_send_heartbeats);
+                    let query = view.replica_query.filter(|_| view.accepts_move_protection);
+                    query_sender.send_if_modified(|it| std::mem::replace(it, query) != query);
                     inventory.route.clone_from(&view.route);
                     inventory.is_replicated = view.is_replicated;
                     inventory.is_ending = view.directive != Directive::Run;

@@ -23,6 +23,7 @@ use splice_proto::{
 use crate::{
     Context, Options, Result, Service,
     transfer::{
+        parts::SLICE_BYTES,
         record::{FORMAT_VERSION, Kind, Record},
         target::Target,
     },
@@ -176,14 +177,22 @@ impl<S: Service> Harness<S> {
         let mut backlogs = Vec::new();
         self.context.holder.select_backlogs();
         self.context.holder.write_backlogs(&mut backlogs, usize::MAX);
+        let inputs: Vec<_> = (self.context.select_incomplete_input().0.into_iter())
+            .filter_map(|id| self.context.encode_incomplete_input(id, SLICE_BYTES).unwrap())
+            .map(|record| (Kind::IncompleteInput, record))
+            .collect();
         (self.before_freeze)(&mut self.context);
+        let tunnels = self.context.freeze_holder(target.epoch).unwrap();
+        let (details, streams) = self.context.encode_detailed_streams().unwrap();
         let mut checkpoint = vec![
             (Kind::Hello, epoch.to_le_bytes().to_vec()),
             (Kind::SteadyStreams, self.steady_streams.take().unwrap()),
-            (Kind::Tunnels, self.context.freeze_holder(target.epoch).unwrap()),
-            (Kind::Streams, self.context.encode_streams().unwrap()),
+            (Kind::Tunnels, tunnels),
+            (Kind::StreamDetails, details),
+            (Kind::Streams, streams),
             (Kind::Snapshot, self.service.snapshot().expect("snapshot failed")),
         ];
+        checkpoint.splice(1..1, inputs);
         if !backlogs.is_empty() {
             checkpoint.insert(1, (Kind::Backlogs, backlogs));
         }

@@ -9,14 +9,19 @@ use splice_proto::{
     route::{Grant, Placement},
 };
 
-use super::harness::Harness;
+use super::harness::{Echo, Harness};
 use crate::{
     ConnectionId, Options,
     instance::Socket,
+    testing::harness::apply_checkpoint,
     transfer::{
         Channel,
         record::{ACCEPTS_LOGS, Kind, Record, RecordReader},
         source::Source,
+    },
+    websocket::{
+        decoder::tests::encode_client_frame,
+        frame::{Opcode, encode_frame},
     },
 };
 
@@ -88,4 +93,31 @@ fn long_log_is_copied_ahead_only_to_a_target_that_accepts_it() {
     assert!(log_bytes + checkpoint_bytes > LOG_BYTES && checkpoint_bytes < LOG_BYTES / 32);
     let (log_bytes, checkpoint_bytes) = measure_transfer(0);
     assert!(log_bytes == 0 && checkpoint_bytes > LOG_BYTES);
+}
+
+#[test]
+fn incomplete_message_is_copied_ahead_and_a_later_one_replaces_it() {
+    let frames = [1, 2].map(|byte| encode_client_frame(true, Opcode::Binary, &[byte; 10_000]));
+    for is_replaced in [false, true] {
+        let mut harness = Harness::new(Options::default());
+        let stream = harness.connect_websocket();
+        harness.take_received(stream);
+        harness.send_data(stream, &frames[0][..9_000]);
+        harness.copy_table_ahead();
+        let id = harness.context.select_incomplete_input().0[0];
+        let first_copy = harness.context.encode_incomplete_input(id, 9_000).unwrap().unwrap();
+        let (input, split_index) = (frames.concat(), if is_replaced { 19_000 } else { 9_100 });
+        harness.send_data(stream, &input[9_000..split_index]);
+
+        let (mut checkpoint, mut target) = harness.freeze_source();
+        checkpoint.insert(1, (Kind::IncompleteInput, first_copy));
+        assert!(checkpoint.iter().all(|(kind, it)| *kind != Kind::Streams || it.len() < 1_000));
+        let mut service = Echo::default();
+        apply_checkpoint(&checkpoint, &mut service, &mut target).unwrap();
+        harness.activate_target(service, target);
+        harness.send_data(stream, &input[split_index..]);
+        let mut expected = Vec::new();
+        (1..=2).for_each(|byte| encode_frame(Opcode::Binary, &[byte; 10_000], &mut expected));
+        assert!(harness.take_received(stream) == expected);
+    }
 }

@@ -209,3 +209,18 @@ fn frequent_moves_neither_suppress_nor_add_pings() {
         }
     }
 }
+
+#[test]
+fn moves_do_not_restart_the_timeout_of_a_failed_paused_stream() {
+    let mut harness = Harness::new(Options::default());
+    let connection = harness.connect_client(Protocol::Quic);
+    let client = harness.open_stream(StreamKind::Substream { connection, is_bidirectional: false });
+    harness.context.pause_reading(StreamId(2));
+    harness.send_data(client, b"last");
+    RESET(harness.tunnel(), client);
+    harness.advance_time(25);
+    assert!(harness.service.events.is_empty());
+    harness.move_service();
+    harness.advance_time(24);
+    assert_eq!(harness.service.events, ["stream 2 client_reset"]);
+}

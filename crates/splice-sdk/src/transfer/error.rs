@@ -36,7 +36,7 @@ pub(crate) enum TransferError {
     #[error("{0}")]
     Restore(Error),
     /// Has the reason of the target's `Failed` record.
-    #[error("the target cannot restore the checkpoint: {0}")]
+    #[error("{reason}: {0}", reason = splice_api::RESTORE_FAILURE_REASON)]
     Rejected(String),
     /// Has the cause of the target's [`MoveRefusal`](crate::MoveRefusal).
     #[error("{0}")]

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const FORMAT_VERSION: u64 = splice_proto::version::CHECKPOINT_VERSION as u64;
 /// A bit of the key of `Synced`. Release 0.2.0 does not set it, and fails on a `Logs` record.
 pub(crate) const ACCEPTS_LOGS: u64 = 1;
+/// The same for `IncompleteInput` and `StreamDetails`, which release 0.3.0 lacks.
+pub(crate) const ACCEPTS_STREAM_DETAILS: u64 = 2;
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 2 << 30;
 
 /// Kind (1 byte), key (8), payload length (4), and the CRC-32 of those fields and the payload (4).
@@ -69,6 +71,12 @@ pub(crate) enum Kind {
     Logs,
     /// For a replica: the records of a move follow, until `Hello`. The payload is its target's placement.
     Relay,
+    /// A stream's id, an index, and the bytes of its incomplete message from there, ahead of the pause.
+    IncompleteInput,
+    /// Precedes `Streams`, and completes its entries.
+    StreamDetails,
+    /// For a replica: the service has finished, so from this checkpoint on only its output matters.
+    Finish,
 }
 
 /// The kind, key and payload of a record.

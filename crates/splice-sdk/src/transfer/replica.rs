@@ -54,6 +54,7 @@ pub(crate) struct CheckpointStore {
     is_released: bool,
     /// The epoch of that target, until it is reported.
     unreported_release: Option<Epoch>,
+    is_finished: bool,
     uncommitted_records: Vec<OwnedRecord>,
     tunnels: TunnelCopies<u64>,
     streams: StreamCopies,
@@ -272,7 +273,11 @@ impl CheckpointStore {
         records.extend([
             (Kind::Tunnels, 0, mem::take(&mut self.tunnels).into_checkpoint()?),
             (Kind::Streams, 0, mem::take(&mut self.streams).into_record(now)?),
-            (Kind::Snapshot, 0, mem::take(&mut self.snapshot)),
+            (
+                if self.is_finished { Kind::Finish } else { Kind::Snapshot },
+                0,
+                mem::take(&mut self.snapshot),
+            ),
         ]);
         Ok(records)
     }
@@ -288,6 +293,7 @@ impl CheckpointStore {
             Kind::StreamChanges => self.streams.apply_changes(&payload, now)?,
             Kind::Part => drop(self.parts.insert(key, payload)),
             Kind::PartRemoved => drop(self.parts.remove(&key)),
+            Kind::Finish => (self.is_finished, self.parts) = (true, BTreeMap::new()),
             Kind::Snapshot => apply_change(&mut self.snapshot, key, payload)?,
             _ => return Err(TransferError::UnexpectedRecord(kind)),
         }

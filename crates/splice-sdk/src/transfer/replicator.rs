@@ -38,6 +38,11 @@ const LAZY_INTERVAL: Duration = Duration::from_millis(100);
 const BLOCK_DELAY: Duration = Duration::from_millis(50);
 /// The target of a move gives up its replica if clients have waited this long for the first checkpoint.
 const GATED_COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The replica is dropped once `poll_checkpoint` has been pending for this time, or for the freeze
+/// timeout if that is longer. A handler that waits for a later event would stall every client for good.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the first checkpoint checks whether an overdue hold has ended.
+const OVERDUE_HOLD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// An error from any method means that the replica must be dropped.
 pub(crate) struct Replicator {
@@ -55,6 +60,14 @@ pub(crate) struct Replicator {
     snapshot_durations: [Duration; 4],
     /// The snapshot that the replica has.
     snapshot: Option<Vec<u8>>,
+    /// The start of the first pause for the next checkpoint.
+    first_pause_time: Option<Instant>,
+    /// Why that checkpoint is overdue. It stays pending, because control may be unable to drop the replica.
+    timeout_reason: Option<String>,
+    /// The `Finish` record is written, after which checkpoints take nothing from the service.
+    is_finishing: bool,
+    /// The checkpoint that completes that record.
+    finish_sequence: Option<u64>,
 }
 
 struct SentCheckpoint {
@@ -98,6 +111,10 @@ impl Replicator {
             interval: MIN_INTERVAL,
             snapshot_durations: [Duration::ZERO; 4],
             snapshot: None,
+            first_pause_time: None,
+            timeout_reason: None,
+            is_finishing: false,
+            finish_sequence: None,
         };
         // Backlogs can be large, so they too are copied before any client waits.
         write_own_changes(&replica, context)?;
@@ -114,7 +131,14 @@ impl Replicator {
     pub(crate) fn describe_failure(&self, context: &Context) -> Option<String> {
         let is_late = self.copy_deadline.is_some_and(|deadline| deadline <= context.now);
         (is_late.then(|| format!("the copy after a move took more than {GATED_COPY_TIMEOUT:?}")))
+            .or_else(|| self.timeout_reason.clone())
             .or_else(|| self.monitor.describe_failure(context))
+    }
+
+    pub(crate) fn is_finish_acknowledged(&self) -> bool {
+        self.finish_sequence.is_some_and(|sequence| {
+            self.unacknowledged.front().is_none_or(|it| it.sequence > sequence)
+        })
     }
 
     pub(crate) fn has_checkpoint(&self) -> bool {
@@ -161,7 +185,10 @@ impl Replicator {
         {
             return None;
         }
-        let Some(checkpoint_time) = self.checkpoint_time else { return Some(context.now) };
+        let is_finish_due = self.is_finishing && self.finish_sequence.is_none();
+        let Some(checkpoint_time) = self.checkpoint_time.filter(|_| !is_finish_due) else {
+            return Some(context.now);
+        };
         if context.holder.links_with_output().next().is_some() {
             return Some(checkpoint_time + self.interval);
         }
@@ -170,14 +197,19 @@ impl Replicator {
 
     pub(crate) fn next_deadline(&self, socket: &impl Socket, context: &Context) -> Instant {
         if socket.is_readable()
+            || context.is_finishing() && !self.is_finishing
             || socket.is_writable() && context.replica_writer.backlog_bytes() > 0
         {
             return context.now;
         }
         let step_deadline = match (self.step, &context.replica_copier) {
+            (Step::AwaitingService, _) if context.move_holds.has_overdue_hold() => {
+                Some(context.now + OVERDUE_HOLD_POLL_INTERVAL)
+            }
             (Step::CopyingParts, Some(copier)) if socket.is_writable() => {
                 copier.next_slice_time(context.now)
             }
+            // The instance's keepalives make a turn every 250 ms, which checks the timeouts.
             (Step::Quiescing { .. }, _) => {
                 context.move_holds.get_poll_delay().map(|delay| context.now + delay)
             }
@@ -227,7 +259,10 @@ impl Replicator {
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result<bool> {
+        self.follow_finish(service, context);
+        // A pause for the hold that has dropped the previous replica would stall every client again.
         if self.step == Step::AwaitingService
+            && !context.move_holds.has_overdue_hold()
             && service.poll_prepare(context).map_err(TransferError::Snapshot)?.is_ready()
         {
             self.step = Step::CopyingParts;
@@ -246,7 +281,11 @@ impl Replicator {
         let Some(due_time) = self.get_due_time(context) else { return Ok(self.is_quiescing()) };
         let now = context.read_clock();
         // An answer to a ping needs a checkpoint too, but no new snapshot.
-        if due_time <= now && (self.snapshot.is_none() || context.has_changes()) {
+        if due_time <= now
+            && !self.is_finishing
+            && (self.snapshot.is_none() || context.has_changes())
+        {
+            self.first_pause_time.get_or_insert(now);
             self.step = Step::Quiescing { pause_time: now };
         }
         Ok(due_time <= now)
@@ -263,20 +302,14 @@ impl Replicator {
     ) -> Result<bool> {
         let (mut start_time, mut snapshot_bytes) = (context.read_clock(), 0);
         let start_offset = channel.written_bytes + context.replica_writer.backlog_bytes() as u64;
+        if let Step::Quiescing { pause_time } = self.step
+            && !self.poll_quiescence(pause_time, service, context)?
+        {
+            return Ok(false);
+        }
+        self.follow_finish(service, context);
+        (self.first_pause_time, self.timeout_reason) = (None, None);
         if let Step::Quiescing { pause_time } = self.step {
-            if context.move_holds.is_pause_waiting {
-                let timeout = context.options.freeze_timeout;
-                let is_expired = context.now >= pause_time + timeout;
-                return if is_expired {
-                    Err(TransferError::HoldTimeout(timeout))
-                } else {
-                    Ok(false)
-                };
-            }
-            service.handle_turn_end(context);
-            if read_service_state(|| Ok(service.poll_checkpoint(context)?.is_pending()))? {
-                return Ok(false);
-            }
             let snapshot = read_service_state(|| service.snapshot())?;
             self.snapshot_durations.rotate_right(1);
             self.snapshot_durations[0] = context.read_clock() - pause_time;
@@ -293,8 +326,9 @@ impl Replicator {
             (self.step, start_time, context.has_service_changes) =
                 (Step::Running, pause_time, false);
         }
-        if context.is_finishing() {
-            return Err(TransferError::Finished);
+        if self.is_finishing {
+            self.finish_sequence.get_or_insert(sequence);
+            context.has_service_changes = false;
         }
         let state_bytes = snapshot_bytes + write_own_changes(&self.replica, context)?;
         context.replica_writer.push(
@@ -315,6 +349,48 @@ impl Replicator {
         Ok(true)
     }
 
+    /// Returns whether the service, which is paused since `pause_time`, has no work in progress.
+    fn poll_quiescence(
+        &mut self,
+        pause_time: Instant,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<bool> {
+        let freeze_timeout = context.options.freeze_timeout;
+        let is_freeze_expired = context.now >= pause_time + freeze_timeout;
+        if context.move_holds.is_pause_waiting {
+            if is_freeze_expired && self.timeout_reason.is_none() {
+                context.move_holds.mark_overdue();
+                self.timeout_reason = Some(TransferError::HoldTimeout(freeze_timeout).to_string());
+            }
+            return Ok(false);
+        }
+        service.handle_turn_end(context);
+        if read_service_state(|| Ok(service.poll_checkpoint(context)?.is_ready()))? {
+            return Ok(true);
+        }
+        let timeout = CHECKPOINT_TIMEOUT.max(freeze_timeout);
+        if self.first_pause_time.is_some_and(|time| time + timeout <= context.now) {
+            self.timeout_reason =
+                Some(format!("the service's handlers have not finished in {timeout:?}"));
+        }
+        // `poll_freeze` may wait for a timer or for input, so it gets those before the next attempt.
+        if is_freeze_expired && context.is_frozen_for_checkpoint {
+            Self::resume_service(service, context);
+            (self.step, context.has_service_changes) = (Step::Running, true);
+        }
+        Ok(false)
+    }
+
+    /// Stops taking state from a service that has finished, since a sidecar's child may exit at once.
+    fn follow_finish(&mut self, service: &mut impl Service, context: &mut Context) {
+        if context.is_finishing() && !mem::replace(&mut self.is_finishing, true) {
+            Self::release_service(service, context);
+            context.replica_writer.push(Kind::Finish, 0, &[]);
+            self.step = Step::Running;
+        }
+    }
+
     fn count_unacknowledged_bytes(&self) -> u64 {
         self.unacknowledged.iter().map(|checkpoint| checkpoint.byte_count).sum()
     }
@@ -331,8 +407,12 @@ impl Replicator {
     /// Ends the tracking of changes, and tells the service.
     pub(crate) fn stop(service: &mut impl Service, context: &mut Context) {
         context.stop_tracking();
-        context.move_holds.is_pause_waiting = false;
         context.replica_writer = RecordWriter::default();
+        Self::release_service(service, context);
+    }
+
+    fn release_service(service: &mut impl Service, context: &mut Context) {
+        context.move_holds.is_pause_waiting = false;
         Self::resume_service(service, context);
         if mem::take(&mut context.replica_copier).is_some() {
             service.handle_replication(context, false);

@@ -16,10 +16,10 @@ use super::{
     Channel, Result, TransferError,
     difference::BaseSnapshot,
     parts::{PartCopier, SLICE_BYTES},
-    record::{ACCEPTS_LOGS, FORMAT_VERSION, Kind, Record},
+    record::{ACCEPTS_LOGS, ACCEPTS_STREAM_DETAILS, FORMAT_VERSION, Kind, Record},
 };
 use crate::{
-    Context, Service,
+    Context, Service, StreamId,
     context::{Resumption, handlers::catch_panic},
     instance::Socket,
 };
@@ -41,6 +41,9 @@ pub(crate) struct Source {
     uncopied_ids: Vec<u64>,
     backlog_round_count: u32,
     target_accepts_logs: bool,
+    target_accepts_details: bool,
+    /// The streams whose incomplete input this round has yet to copy.
+    uncopied_input_ids: Vec<StreamId>,
     idle_timeout: Duration,
     progress_time: Instant,
 }
@@ -75,6 +78,8 @@ impl Source {
             uncopied_ids,
             backlog_round_count: 0,
             target_accepts_logs: false,
+            target_accepts_details: false,
+            uncopied_input_ids: Vec::new(),
             idle_timeout: min_idle_timeout.max(context.options.freeze_timeout),
             progress_time: context.read_clock(),
         })
@@ -99,6 +104,7 @@ impl Source {
         match (record.kind, &mut context.part_copier) {
             (Kind::Synced, Some(copier)) => {
                 self.target_accepts_logs = record.key & ACCEPTS_LOGS != 0;
+                self.target_accepts_details = record.key & ACCEPTS_STREAM_DETAILS != 0;
                 copier.handle_synced(now);
             }
             (Kind::Staged, None) => context.holder.handle_staged(self.epoch),
@@ -169,7 +175,13 @@ impl Source {
         context.record_writer.push_owned(Kind::Tunnels, tunnels);
         channel.write_records(&mut context.record_writer)?;
 
-        let streams = context.encode_streams()?;
+        let streams = if self.target_accepts_details {
+            let (details, streams) = context.encode_detailed_streams()?;
+            context.record_writer.push_owned(Kind::StreamDetails, details);
+            streams
+        } else {
+            context.encode_streams()?
+        };
         let writer = &mut context.record_writer;
         writer.push_owned(Kind::Streams, streams);
         channel.write_records(writer)?;
@@ -210,16 +222,23 @@ impl Source {
             return Ok(());
         }
         let read_clock = context.get_clock();
+        let is_round_complete = context.part_copier.as_ref().is_some_and(PartCopier::is_ready)
+            && context.holder.handover_step(self.epoch) == Some(HandoverStep::Prepared);
+        let (input_ids, input_bytes) = match is_round_complete && self.target_accepts_details {
+            true => context.select_incomplete_input(),
+            false => Default::default(),
+        };
         let Some(copier) = &mut context.part_copier else { return Ok(()) };
-        let step = context.holder.handover_step(self.epoch);
-        if !copier.is_ready() || step != Some(HandoverStep::Prepared) {
+        if !is_round_complete {
             copier.copy_slice(service, &mut context.record_writer, read_clock)?;
         } else if self.backlog_round_count < MAX_BACKLOG_ROUND_COUNT
-            && context.holder.select_backlogs()
+            && input_bytes
+                + context.holder.select_backlogs()
                 + if self.target_accepts_logs { context.holder.select_logs() } else { 0 }
                 >= MIN_BACKLOG_ROUND_BYTES
         {
             self.backlog_round_count += 1;
+            self.uncopied_input_ids = input_ids;
             copier.start_round();
         } else if !copier.start_warm_up(&mut context.record_writer) {
             tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
@@ -239,6 +258,11 @@ impl Source {
             let record = context.encode_steady_streams(&self.uncopied_ids[start..])?;
             context.record_writer.push(Kind::SteadyStreams, 0, &record);
             self.uncopied_ids.truncate(start);
+        } else if let Some(&id) = self.uncopied_input_ids.last() {
+            match context.encode_incomplete_input(id, SLICE_BYTES)? {
+                Some(record) => context.record_writer.push(Kind::IncompleteInput, 0, &record),
+                None => drop(self.uncopied_input_ids.pop()),
+            }
         } else if let Some(base) = self.base.as_mut().filter(|base| !base.is_sent()) {
             base.copy_slice(&mut context.record_writer);
         } else {

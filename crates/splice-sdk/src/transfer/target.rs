@@ -10,7 +10,7 @@ use super::{
     heap::prefault_heap,
     parts::SLICE_BYTES,
     queue_probe::PROBE_KEY,
-    record::{ACCEPTS_LOGS, Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
+    record::{ACCEPTS_LOGS, ACCEPTS_STREAM_DETAILS, Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
     relay::Relay,
 };
 use crate::{Activation, Context, MoveRefusal, Service, context::Resumption, instance::Socket};
@@ -142,7 +142,7 @@ impl Target {
             {
                 self.heap_anchor = prefault_heap(stream_count);
             }
-            context.record_writer.push(Kind::Synced, ACCEPTS_LOGS, &[]);
+            context.record_writer.push(Kind::Synced, ACCEPTS_LOGS | ACCEPTS_STREAM_DETAILS, &[]);
         }
         Ok(())
     }
@@ -217,6 +217,12 @@ impl Target {
                 context.holder.restore_checkpoint(payload)?;
                 self.step = Step::AwaitingStreams;
             }
+            (Kind::IncompleteInput, Step::AwaitingTunnels) => {
+                context.restore_incomplete_input(payload)?
+            }
+            (Kind::StreamDetails, Step::AwaitingStreams) => {
+                context.restore_stream_details(payload)?
+            }
             (Kind::Streams, Step::AwaitingStreams) => {
                 context.restore_streams(payload)?;
                 self.step = Step::AwaitingSnapshot;
@@ -233,6 +239,10 @@ impl Target {
             (Kind::NoSnapshot, Step::AwaitingSnapshot) => {
                 context.discard_service_events();
                 self.step = Step::Restoring(Activation::Fresh);
+            }
+            (Kind::Finish, Step::AwaitingSnapshot) => {
+                context.inherit_finish();
+                self.step = Step::Restoring(Activation::Moved);
             }
             (Kind::Release, Step::Staged) => context.holder.handle_release(epoch),
             (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),

@@ -8,6 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameError, Header, MAX_HEADER_BYTES, Opcode, append_unmasked};
+use crate::context::CopiedBytes;
 
 /// A message up to this size needs no reservation, so large messages never delay small ones.
 const UNRESERVED_MESSAGE_BYTES: usize = 4096;
@@ -93,9 +94,8 @@ struct Partial {
     /// When a check last found progress, and the length of `message` then.
     #[serde(skip)]
     progress: Option<(Instant, usize)>,
-    /// The start of `message` that a replica has.
     #[serde(skip)]
-    copied_bytes: usize,
+    copied_bytes: CopiedBytes,
 }
 
 impl Decoder {
@@ -145,8 +145,8 @@ impl Decoder {
         self.0.is_none()
     }
 
-    /// Returns the incomplete message, and how many of its bytes a replica has.
-    pub(crate) fn get_message_mut(&mut self) -> Option<(&mut Vec<u8>, &mut usize)> {
+    /// Returns the incomplete message, and how much of it is copied.
+    pub(crate) fn get_message_mut(&mut self) -> Option<(&mut Vec<u8>, &mut CopiedBytes)> {
         self.0.as_mut().map(|partial| (&mut partial.message, &mut partial.copied_bytes))
     }
 

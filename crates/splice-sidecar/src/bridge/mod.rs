@@ -18,7 +18,7 @@ use std::{
     mem,
     os::fd::{AsFd, BorrowedFd},
     task::{Poll, ready},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context as _, ensure};
@@ -45,8 +45,6 @@ use crate::child::{Child, ChildArguments, EXIT_KEY};
 const CHANNEL_KEY: u32 = 0;
 /// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
-/// A handler that waits for a later event would stall every client for good, so the replica is dropped.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Bridge {
     /// Declared before `child`, so that the child sees the socket close before it is waited for.
@@ -59,8 +57,6 @@ pub(crate) struct Bridge {
     is_moving: bool,
     has_write_interest: bool,
     freeze_timeout: Duration,
-    /// Set while `Checkpoint` is unanswered.
-    checkpoint_deadline: Option<Instant>,
     /// The channel may hold frames that follow the answer to `Checkpoint`.
     has_deferred_frames: bool,
     /// Parts were sent to the service since the last `Sync`.
@@ -104,7 +100,6 @@ impl Bridge {
             is_moving: false,
             freeze_timeout: options.freeze_timeout,
             has_write_interest: true,
-            checkpoint_deadline: None,
             has_deferred_frames: false,
             is_finished: false,
             has_unsynced_parts: false,
@@ -503,7 +498,6 @@ impl Service for Bridge {
 
     fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
         self.channel.push_event(Event::Track, is_on.into(), &[]);
-        self.checkpoint_deadline = None;
         if self.is_moving {
             self.requests.cancel_checkpoint();
         } else {
@@ -513,18 +507,11 @@ impl Service for Bridge {
         self.send_answers();
     }
 
-    fn poll_checkpoint(&mut self, context: &mut Context) -> Poll<Result> {
+    fn poll_checkpoint(&mut self, _: &mut Context) -> Poll<Result> {
         if self.requests.start_checkpoint() {
             self.channel.push_event(Event::Checkpoint, 0, &[]);
         }
-        let timeout = CHECKPOINT_TIMEOUT.max(self.freeze_timeout);
-        if *self.checkpoint_deadline.get_or_insert(context.now() + timeout) <= context.now() {
-            return Poll::Ready(Err(
-                format!("its handlers have not finished in {timeout:?}").into()
-            ));
-        }
         self.snapshot = ready!(self.requests.poll_checkpoint())?;
-        self.checkpoint_deadline = None;
         Poll::Ready(Ok(()))
     }
 

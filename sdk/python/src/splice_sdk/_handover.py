@@ -35,6 +35,9 @@ from ._subscriptions import SUBSCRIPTIONS_PART_KEY
 SLICE_BYTES = 128 << 10
 SLICE_DURATION_S = 0.001
 MAX_SNAPSHOT_ATTEMPTS = 5
+# Replication starts only after the handlers and holds of this age have ended.
+SLOW_HOLD_AGE_S = 1.0
+SLOW_HOLD_POLL_INTERVAL_S = 0.02
 
 
 class Source:
@@ -225,6 +228,13 @@ class ReplicaSource(Source):
     """Runs the checkpoints for a replica, which may overlap the steps of a move."""
 
     _failure_id = 1
+
+    async def _mark_all_parts_dirty(self) -> None:
+        # The first checkpoint would stall every client until this work has ended.
+        latest_time = time.monotonic() - SLOW_HOLD_AGE_S
+        while any(start_time <= latest_time for start_time in self._state.holds.values()):
+            await asyncio.sleep(SLOW_HOLD_POLL_INTERVAL_S)
+        await super()._mark_all_parts_dirty()
 
     def _start_tracking(self) -> OrderedDict[int, None]:
         self._state.replica_dirty_parts = OrderedDict()

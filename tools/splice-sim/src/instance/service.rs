@@ -284,7 +284,12 @@ impl Service for RandomService {
 
     fn handle_abort(&mut self, context: &mut Context) {
         self.is_preparing &= context.is_checkpointing();
-        self.calls.extend((!context.is_checkpointing()).then_some(Call::MoveHook));
+        // After a pending `poll_freeze`, this call ends the attempt at a checkpoint.
+        self.calls.push(if context.is_checkpointing() {
+            Call::Quiesce(false)
+        } else {
+            Call::MoveHook
+        });
         self.calls.push(Call::Abort);
     }
 

@@ -115,6 +115,10 @@ define_layouts! {
         RedirectExtended {
             epoch: Epoch,
         },
+        ReplicaQueryDeferred {
+            query: MapVersion,
+            is_isolated: bool,
+        },
     }
 
     struct AgentHeartbeat {

@@ -1,0 +1,118 @@
+"""Replicas keep a finish, and cost a healthy holder neither its role nor repeated stalls."""
+
+import signal
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from websockets.sync.client import ClientConnection, connect
+
+from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from lab import run_lab
+from test_failover import SERVICE, create_service, send_signal, wait_for_protection
+from test_recovery import LedgerClient
+from test_sidecar_replicas import build_test_command
+
+TIMEOUT_S = 30
+WORKER_COMMAND = [str(Path(SPLICE_BINARY).parent / "examples/worker_thread")]
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as running_cluster:
+        yield running_cluster
+
+
+def connect_client(cluster: Cluster, port: int) -> ClientConnection:
+    address = cluster.gateways[0].public_ip
+    return connect(f"ws://{address}:{port}", proxy=None, open_timeout=TIMEOUT_S, ping_interval=None)
+
+
+def create_expression_service(cluster: Cluster) -> int:
+    return create_service(cluster, "ws", command=build_test_command("library_service.py"))["ws"]
+
+
+@contextmanager
+def pause_control(cluster: Cluster) -> Iterator[None]:
+    pids = [cluster.get_leader().pid]
+    send_signal(pids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(pids, signal.SIGCONT)
+
+
+def wait_for_removal(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.run_json("service", "list") == [], "the service's removal")
+
+
+def test_finish_needs_no_quorum(cluster: Cluster) -> None:
+    with (
+        connect_client(cluster, create_expression_service(cluster)) as client,
+        pause_control(cluster),
+    ):
+        client.send("context.send(stream, 'result'), context.finish_service()")
+        assert client.recv(TIMEOUT_S) == "result"
+        assert (list(client), client.close_code) == ([], 1000)
+    wait_for_removal(cluster)
+
+
+def test_replica_delivers_the_output_of_a_finished_holder(cluster: Cluster) -> None:
+    with connect_client(cluster, create_expression_service(cluster)) as client:
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        holder = wait_for_protection(cluster)["holder"]
+        client.send(
+            "[context.send(stream, bytes([index]) * 25000) for index in range(140)],"
+            "context.finish_service()"
+        )
+        assert client.recv(TIMEOUT_S) == bytes(25000)
+        send_signal([holder["pid"]], signal.SIGKILL)
+        assert list(client) == [bytes([index]) * 25000 for index in range(1, 140)]
+        assert client.close_code == 1000
+    wait_for_removal(cluster)
+
+
+def test_overdue_checkpoint_completes_without_a_quorum(cluster: Cluster) -> None:
+    port = create_service(cluster, "ws", command=WORKER_COMMAND)["ws"]
+    with connect_client(cluster, port) as client, pause_control(cluster):
+        client.send("4000")
+        assert [client.recv(TIMEOUT_S), client.recv(TIMEOUT_S)] == ["started", "1"]
+
+
+def assert_next_replica_waits(cluster: Cluster, port: int, endless_request: str) -> None:
+    """Check that the next replica starts no checkpoint, which would drop it too."""
+
+    def list_replica_ids() -> list[str]:
+        replicas = cluster.run_json("service", "get", SERVICE)["replicas"]
+        return [it["instance_id"] for it in replicas if it["state"] == "syncing"]
+
+    with connect_client(cluster, port) as client:
+        client.send(endless_request)
+        expected_ids = wait_until(lambda: list_replica_ids() or None, "the next replica")
+        time.sleep(6)
+        assert list_replica_ids() == expected_ids
+        with connect_client(cluster, port) as other_client:
+            assert other_client.ping().wait(TIMEOUT_S)
+
+
+def test_long_hold_stalls_clients_once(cluster: Cluster) -> None:
+    port = create_service(cluster, "ws", command=WORKER_COMMAND)["ws"]
+    assert_next_replica_waits(cluster, port, "600000")
+
+
+def test_long_handler_stalls_clients_once(cluster: Cluster) -> None:
+    assert_next_replica_waits(cluster, create_expression_service(cluster), "increment_count(600)")
+
+
+@pytest.mark.parametrize("role", ["holder", "replica"])
+def test_instance_that_reaches_only_control_loses(tmp_path: Path, role: str) -> None:
+    with run_lab(tmp_path) as lab:
+        client = LedgerClient(lab, create_service(lab, "tcp")["tcp"])
+        service = wait_for_protection(lab)
+        host = (service["holder"] if role == "holder" else service["replicas"][0])["host"]
+        lab.add_partition(f"--from={host}", "--to=gateway,agent")
+        client.verify_request()
+        assert lab.get_holder(SERVICE)["host"] != host
