@@ -9,7 +9,7 @@ use splice_proto::{
     route::{Grant, Placement},
 };
 
-use super::harness::{Echo, Harness};
+use super::harness::{Echo, Harness, UPGRADE_REQUEST};
 use crate::{
     ConnectionId, Options,
     instance::Socket,
@@ -120,4 +120,21 @@ fn incomplete_message_is_copied_ahead_and_a_later_one_replaces_it() {
         (1..=2).for_each(|byte| encode_frame(Opcode::Binary, &[byte; 10_000], &mut expected));
         assert!(harness.take_received(stream) == expected);
     }
+}
+
+#[test]
+fn old_process_does_not_reset_a_young_request_at_its_activation() {
+    let mut harness = Harness::new(Options::default());
+    harness.advance_time(28);
+    let stream = harness.connect_client(Protocol::Ws);
+    harness.send_data(stream, &UPGRADE_REQUEST[..10]);
+    harness.advance_time(3);
+    let (checkpoint, mut target) = harness.freeze_source();
+    target.set_time(target.now + std::time::Duration::from_secs(31));
+    let mut service = Echo::default();
+    apply_checkpoint(&checkpoint, &mut service, &mut target).unwrap();
+    harness.activate_target(service, target);
+    harness.advance_time(1);
+    harness.send_data(stream, &UPGRADE_REQUEST[10..]);
+    assert!(harness.take_received(stream).starts_with(b"HTTP/1.1 101"));
 }
