@@ -15,6 +15,9 @@ move is refused.
 sleeping goroutine: a writer that waits for a database looks the same. The labelled profile alone: it shows a woken
 goroutine as still waiting.
 
+The first fix listed and awaited every sleeping goroutine, and an independent tester of it, a model, exceeded the freeze
+timeout with 4,000 clients. A function with 64 goroutines is now judged from the drain.
+
 **Cost.** Two goroutine profiles and at least one dump in the pause, and 100 ms if a handler's goroutine sleeps. A
 server that starts no goroutine pays one profile.
 

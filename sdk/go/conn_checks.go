@@ -36,10 +36,10 @@ type processChecks struct {
 	localNames variables.Names
 	variables  variableCheck
 	history    goroutineHistory
-	// hasStartedGoroutines is known from the start of a source's pause.
-	hasStartedGoroutines bool
-	// activatedTimers has the functions of the timers that HandleActivate has set.
-	activatedTimers map[string]bool
+	// startedCounts counts the goroutines by function, from the start of a source's pause.
+	startedCounts map[string]int
+	// activatedTimers counts the timers that HandleActivate has set, by function.
+	activatedTimers map[string]int
 	// work is what a target must start again.
 	work     pendingWork
 	isForced bool
@@ -127,7 +127,7 @@ func (t *connTable[_]) countTimers() map[string]int {
 	}
 	counts := t.checks.variables.set.CountTimers()
 	for name := range counts {
-		if t.checks.localNames.HasFunction(name) || t.checks.activatedTimers[name] {
+		if counts[name] -= t.checks.activatedTimers[name]; counts[name] <= 0 || t.checks.localNames.HasFunction(name) {
 			delete(counts, name)
 		}
 	}
@@ -192,10 +192,12 @@ func (t *connTable[_]) callHandleActivate(info InstanceInfo) error {
 	if t.server.HandleActivate == nil {
 		return nil
 	}
-	earlierCounts, activatedTimers := t.countTimers(), map[string]bool{}
+	earlierCounts, activatedTimers := t.countTimers(), map[string]int{}
 	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
 	for name, count := range t.countTimers() {
-		activatedTimers[name] = count > earlierCounts[name]
+		if count > earlierCounts[name] {
+			activatedTimers[name] = count - earlierCounts[name]
+		}
 	}
 	t.checks.activatedTimers = activatedTimers
 	return err

@@ -15,23 +15,29 @@ const (
 	// It waits this long if the goroutine's function has been seen idle.
 	idleTimeout  = 500 * time.Millisecond
 	dumpInterval = time.Millisecond
+	// With this many goroutines in the drain, a function is known well enough to shorten the pause.
+	minCommonCount = 64
 )
 
 // goroutineHistory is what a source has seen of its goroutines.
 type goroutineHistory struct {
 	// oldIDs has those that precede the last Drain, and handlerNames is the field of its list.
 	oldIDs, handlerNames map[string]bool
+	// started is that field of the list.
+	started streamsByFunction
 	// idleNames has the functions that have been idle.
 	idleNames map[string]bool
 	// setupNames has the functions that a new connection starts before its first Read. It is nil
 	// until the service's first connection.
 	setupNames map[string]bool
+	// hasNewRareGoroutine describes the last dump.
+	hasNewRareGoroutine bool
 	// neverIdle has the goroutines that the last pause has awaited in vain.
 	neverIdle []goroutines.Goroutine
 }
 
 func (h *goroutineHistory) recordDrain(dump []goroutines.Goroutine, list goroutineList) {
-	h.oldIDs, h.handlerNames = map[string]bool{}, list.handlerNames
+	h.oldIDs, h.handlerNames, h.started = map[string]bool{}, list.handlerNames, list.started
 	for _, goroutine := range dump {
 		if h.oldIDs[goroutine.ID] = true; goroutine.IsIdle() {
 			h.idleNames[goroutine.GetName()] = true
@@ -41,9 +47,15 @@ func (h *goroutineHistory) recordDrain(dump []goroutines.Goroutine, list gorouti
 
 // listUnsettled returns the goroutines that may soon become idle or end.
 func (h *goroutineHistory) listUnsettled() (unsettled []goroutines.Goroutine) {
+	h.hasNewRareGoroutine = false
 	for _, goroutine := range goroutines.Dump() {
 		name, isOld := goroutine.GetName(), h.oldIDs[goroutine.ID]
+		if !isOld && goroutine.IsStarted() && len(h.started[name]) < minCommonCount {
+			h.hasNewRareGoroutine = true
+		}
 		isSettled := isOld && !h.handlerNames[name] && !h.idleNames[name] && !goroutine.IsRunning()
+		// Such a function is a loop around time.Sleep, or one of its goroutines would have been idle.
+		isSettled = isSettled || len(h.started[name]) >= minCommonCount && !h.idleNames[name] && (isOld || h.setupNames[name])
 		if goroutine.IsIdle() && (isOld || !goroutine.IsStarted() || h.setupNames[name]) {
 			isSettled, h.idleNames[name] = true, true
 		}
@@ -70,8 +82,8 @@ func (t *connTable[_]) settleGoroutines(m *move) error {
 			return errMoveAborted
 		}
 		if dumpCount == 1 {
-			t.checks.hasStartedGoroutines = len(goroutines.CountStarted()) > 0
-			if startTime = time.Now(); !t.checks.hasStartedGoroutines && t.busyCount == 0 {
+			t.checks.startedCounts = goroutines.CountStarted()
+			if startTime = time.Now(); len(t.checks.startedCounts) == 0 && t.busyCount == 0 {
 				return nil
 			}
 		}
@@ -137,11 +149,25 @@ func (c *Conn[_]) recordSetupGoroutines() {
 	})
 }
 
+// updateGoroutineList avoids the slow list if only common functions have gained or lost goroutines
+// since the drain. If no restart creates those again, the older ones refuse the move.
+func (c *processChecks) updateGoroutineList() goroutineList {
+	if len(c.history.neverIdle) > 0 || c.history.hasNewRareGoroutine {
+		return listGoroutines()
+	}
+	for _, streams := range c.history.started {
+		if len(streams) < minCommonCount {
+			return listGoroutines()
+		}
+	}
+	return goroutineList{started: c.history.started}
+}
+
 // listPendingWork must follow settleGoroutines.
 func (t *connTable[_]) listPendingWork() pendingWork {
 	c := &t.checks
 	work := pendingWork{streamsByFunction{}, streamsByFunction{}, t.countTimers()}
-	if !c.isEnabled || !c.hasStartedGoroutines {
+	if !c.isEnabled || len(c.startedCounts) == 0 {
 		return work
 	}
 	selectOpen := func(streams []StreamID) (open []StreamID) {
@@ -152,11 +178,14 @@ func (t *connTable[_]) listPendingWork() pendingWork {
 		}
 		return open
 	}
-	list := listGoroutines()
+	list := c.updateGoroutineList()
 	for name, streams := range list.started {
 		// A connection's own goroutine, such as its heartbeat, may notice the close only later.
 		if open := selectOpen(streams); len(open) > 0 || c.history.setupNames[name] && len(t.conns) == 0 {
 			streams = open
+		}
+		if count := c.startedCounts[name]; len(streams) > count && list.busy == nil {
+			streams = streams[:count]
 		}
 		if len(streams) > 0 && !c.localNames.HasFunction(name) {
 			work.Goroutines[name] = streams

@@ -43,7 +43,7 @@ func (d *decoder) decodeValue(target reflect.Value) {
 		target.Set(d.shared[d.readNumber()])
 		return
 	case valueTag == gobTag: // gob checks the type. Release 0.3.0 used it for more types.
-	case valueTag != getTag(target.Type()):
+	case valueTag != getTag(target.Type()) && valueTag != selectKindTag(target.Type()):
 		panic(fmt.Errorf("the snapshot has another kind of value in place of type %v", target.Type()))
 	}
 	switch valueTag {

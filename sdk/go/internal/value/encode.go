@@ -50,22 +50,31 @@ func getTag(valueType reflect.Type) tag {
 	return result
 }
 
-// selectTag returns nilTag for a type that cannot move. A type's own encoding may omit fields, so
-// it is used only if the type cannot move without it.
+// selectTag returns nilTag for a type that cannot move.
 func selectTag(valueType reflect.Type) tag {
-	if !hasOwnEncoding(valueType) {
-		return selectKindTag(valueType)
-	}
-	visited := map[reflect.Type]bool{valueType: true}
-	if checkChildren(valueType, visited) != nil {
+	if hasOwnEncoding(valueType) {
 		return gobTag
+	}
+	return selectKindTag(valueType)
+}
+
+// needsFieldEncoding returns whether the own encoding of value changes it, as one that omits a
+// field does, while it can move field by field.
+func needsFieldEncoding(value reflect.Value) bool {
+	visited := map[reflect.Type]bool{value.Type(): true}
+	if checkChildren(value.Type(), visited) != nil {
+		return false
 	}
 	for child := range visited {
 		if child.Kind() == reflect.Interface {
-			return gobTag
+			return false
 		}
 	}
-	return selectKindTag(valueType)
+	var encoded bytes.Buffer
+	original, decoded := reflect.New(value.Type()), reflect.New(value.Type())
+	original.Elem().Set(value)
+	return gob.NewEncoder(&encoded).EncodeValue(original) != nil || gob.NewDecoder(&encoded).DecodeValue(decoded) != nil ||
+		!reflect.DeepEqual(original.Interface(), decoded.Interface())
 }
 
 // hasOwnEncoding is false for a method that is promoted from one of several fields.
@@ -211,6 +220,9 @@ func (e *encoder) encodeValue(value reflect.Value) {
 			e.output = append(e.output, nilTag)
 			return
 		}
+	}
+	if valueTag == gobTag && needsFieldEncoding(value) {
+		valueTag = selectKindTag(value.Type())
 	}
 	if valueTag == pointerTag || valueTag == mapTag {
 		if index, exists := e.indexes[identify(value)]; exists {

@@ -65,3 +65,21 @@ func TestTimeKeepsItsZone(t *testing.T) {
 		}
 	}
 }
+
+// grid rebuilds a view of its cells.
+type grid struct{ Cells, FirstRow []byte }
+
+func (g grid) MarshalBinary() ([]byte, error) { return g.Cells, nil }
+
+func (g *grid) UnmarshalBinary(data []byte) error {
+	g.Cells = append([]byte{}, data...)
+	g.FirstRow = g.Cells[:1]
+	return nil
+}
+
+func TestCompleteMarshalerRebuildsItsViews(t *testing.T) {
+	var target grid
+	if err := copyValue(t, &grid{[]byte{1, 2}, []byte{1}}, &target); err != nil || &target.Cells[0] != &target.FirstRow[0] {
+		t.Fatal(err, target)
+	}
+}

@@ -44,6 +44,7 @@ func sendReminder(conn net.Conn) {
 	fmt.Fprintln(conn, "reminder")
 }
 
+//go:noinline
 func scheduleTimeout(conn net.Conn) {
 	time.AfterFunc(time.Hour, func() { conn.Close() })
 }
@@ -140,6 +141,7 @@ func main() {
 	case "activated":
 		server.HandleActivate = func(context *splice.Context, info splice.InstanceInfo) error {
 			host, service = info.Host, context
+			scheduleTimeout(nil)
 			return nil
 		}
 	}
