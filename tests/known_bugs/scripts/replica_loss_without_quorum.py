@@ -1,0 +1,42 @@
+"""The loss of a replica must not stop a healthy holder that all gateways reach.
+
+By default, only the holder's host is cut off from control. Control has a quorum, learns of the replica's exit from its
+agent, and reaches the gateways, which reach the holder. With the argument `no_quorum`, two of three control nodes are killed instead.
+A service without a replica keeps serving in both situations.
+"""
+
+import os
+import signal
+import sys
+import time
+
+from known_support import LISTEN_OPTION, check_connection, connect_ledger, run_cases
+from support import run_lab
+
+
+def run_case(name):
+    with run_lab() as cluster:
+        service = cluster.create_service("ledger", LISTEN_OPTION, "--replicas=1")
+        client = connect_ledger(cluster)
+        if "control unreachable" in name:
+            if "with_quorum" not in sys.argv:
+                cluster.stop_node("control-1")
+                cluster.stop_node("control-2")
+            else:
+                cluster.run_lab_command(
+                    "partition", f"--from={service['holder']['host']}", "--to=control"
+                )
+        time.sleep(2)
+        assert client.verify_request(), client.error
+        if "replica killed" in name:
+            os.kill(service["replicas"][0]["pid"], signal.SIGKILL)
+            time.sleep(0.1)
+        return check_connection(client, 45)
+
+
+run_cases(
+    run_case,
+    ["replica killed", "control unreachable"],
+    ["control unreachable, replica killed"],
+    "a reply within 45 s",
+)
