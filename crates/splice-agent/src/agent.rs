@@ -49,6 +49,7 @@ pub(crate) async fn run(
     let client = ControlClient::new(config.control_addresses.resolve()?, &credentials);
     let directory = DataDirectory::create(&config.data_directory)?;
     let _lock = directory.lock().await?;
+    crate::shutdown::remove_marker(&directory);
     client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
     let host = Arc::new(Host {
         origin: read_origin(&config).context("cannot identify the machine and data_directory")?,

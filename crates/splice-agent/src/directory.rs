@@ -67,6 +67,11 @@ impl DataDirectory {
         self.0.join("revocations.json")
     }
 
+    /// `agent --stop-instances` creates this file, and locks it while it runs.
+    pub fn get_shutdown_marker_path(&self) -> PathBuf {
+        self.0.join("shutdown")
+    }
+
     pub fn logs_path(&self) -> PathBuf {
         self.0.join("logs")
     }

@@ -7,7 +7,7 @@ use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
 use splice_client::ControlClient;
 use tokio::time::MissedTickBehavior;
 
-use crate::{host::Host, usage::send_load_reports};
+use crate::{host::Host, shutdown, usage::send_load_reports};
 
 /// Long enough to try three nodes in turn.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -27,6 +27,8 @@ pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>) {
             missing_address_count: host.metrics.missing_addresses.get() as u32,
             has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,
             release: Some(splice_api::Release::get_current()),
+            is_stopping_instances: shutdown::is_stopping_instances(&host.directory),
+            expects_power_off: shutdown::expects_power_off(&host.directory),
         };
         previous = current;
         let request =

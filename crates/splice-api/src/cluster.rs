@@ -38,6 +38,19 @@ pub struct VersionQuery {
     pub expected_version: Option<MapVersion>,
 }
 
+/// The options of a restart.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(default, deny_unknown_fields)]
+pub struct RestartQuery {
+    /// Leaves a pending revision pending.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_revision: bool,
+    /// Starts an empty instance even if a replica is in sync.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub discard_state: bool,
+}
+
 /// Allows a removal or revocation that ends instances or resets clients.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]

@@ -49,6 +49,10 @@ pub struct AgentHeartbeat {
     /// `None` from release 0.2.0, whose agent cannot start a replica.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub release: Option<crate::Release>,
+    /// `agent --stop-instances` is running, so the host gets no new instances.
+    pub is_stopping_instances: bool,
+    /// That command has run recently, so the host gets an instance only if no other has room.
+    pub expects_power_off: bool,
 }
 
 /// A registered host.

@@ -144,6 +144,12 @@ pub enum Command {
         request: String,
         json: Vec<u8>,
     },
+    /// `RestartService` with the fields of a `RestartQuery`.
+    RestartWithOptions {
+        name: String,
+        keep_revision: bool,
+        discard_state: bool,
+    },
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.
@@ -235,6 +241,11 @@ pub enum Decision {
     EndRedirects {
         service_id: ServiceId,
         epoch: Epoch,
+    },
+    /// Makes a queued move keep its process.
+    ConvertToReaddress {
+        move_id: MoveId,
+        reason: String,
     },
 }
 

@@ -86,7 +86,7 @@ impl Index {
         }
         if let Some(holder) = service.get_holder().filter(|_| has_agent) {
             edit.apply_to_multimap(&mut self.host_services, &holder.host, id);
-            if let Some(record) = service.get_admissible_move() {
+            for record in service.iter_admissible_moves() {
                 let key = (record.status.operation_id, holder.host.clone());
                 edit.apply_to_multimap(&mut self.queues, &key, (record.queue_key(), id));
             }

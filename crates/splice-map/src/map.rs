@@ -183,6 +183,9 @@ impl RouteMap {
         service.reconcile(&mut self.cluster);
         self.index.edit_activity(Edit::Insert, service);
 
+        if previous.route.as_ref().map(|route| route.holder) != Some(service.route.holder) {
+            service.policy_due_at_ms.take_if(|due_at_ms| *due_at_ms <= self.cluster.time_ms);
+        }
         if previous.route.as_ref() != Some(&service.route) {
             service.definition_version.get_or_insert(service.version);
             (service.route.version, service.version) = (version, version);

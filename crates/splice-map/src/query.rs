@@ -268,7 +268,7 @@ pub(crate) fn describe_queue_wait(service: &ServiceRecord) -> String {
         None if service.replication.get_query().is_some() => {
             "the holder or its replica to answer".to_owned()
         }
-        None if service.get_admissible_move().is_none() => "the service to get a holder".to_owned(),
+        None if !service.is_idle() => "the service to get a holder".to_owned(),
         None if service.has_agent() => "its scheduled time and admission".to_owned(),
         None => "an instance to join".to_owned(),
     }

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use splice_api::{ErrorCode, MoveFailure, Operation, Service, path, path::fill_parameter};
+use splice_api::{
+    ErrorCode, MoveFailure, Operation, RestartQuery, Service, path, path::fill_parameter,
+};
 
 use super::{operation::format_operation, service::restart_service, session::Session};
 
@@ -13,7 +15,7 @@ pub async fn finish_forced_evacuation(
     discards_state: bool,
 ) -> Result<()> {
     let mut text = format_operation(&operation);
-    let mut restarted_names = Vec::new();
+    let (mut restarted_names, mut failover_count) = (Vec::new(), 0);
     for MoveFailure { service: name, is_service_fault, .. } in &operation.failures {
         let request = session.client.get(fill_parameter(path::SERVICE, name));
         let service: Service = match request.send().await {
@@ -28,17 +30,28 @@ pub async fn finish_forced_evacuation(
             continue;
         }
         if discards_state && operation.cancelled_count == 0 {
-            text += &format!("\nrestarting service {name}: its state and connections are lost");
-            restart_service(session, name).await.with_context(|| text.clone())?;
-            restarted_names.push(name);
+            let options = RestartQuery {
+                keep_revision: service.pending_revision.is_some(),
+                discard_state: false,
+            };
+            text += &format!("\nrestarting service {name}");
+            let restarted =
+                restart_service(session, name, options).await.with_context(|| text.clone())?;
+            if restarted.generation == service.generation {
+                text += ": it has failed over to its replica";
+                failover_count += 1;
+            } else {
+                text += ": its state and connections are lost";
+                restarted_names.push(name);
+            }
         } else {
             text += &format!("\nservice {name} keeps running; --discard-state restarts it empty");
         }
     }
     let mut document = json!(operation);
     document["restarted_services"] = json!(restarted_names);
-    let has_only_restarts = !restarted_names.is_empty()
-        && restarted_names.len() == operation.failed_count as usize
+    let has_only_restarts = operation.failed_count > 0
+        && restarted_names.len() + failover_count == operation.failed_count as usize
         && operation.cancelled_count + operation.lost_count == 0;
     if operation.has_succeeded() || has_only_restarts {
         return session.output.print(&document, |_| text);

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use splice_api::{
     Committed, CreatedService, ErrorCode, Gateway, Instance, JoinToken, JoinTokenRequest,
-    ListenUrl, Service, ServiceRevision, ServiceSpec, ServiceUpdate, TemplateServiceRequest,
-    VersionQuery,
+    ListenUrl, RestartQuery, Service, ServiceRevision, ServiceSpec, ServiceUpdate,
+    TemplateServiceRequest, VersionQuery,
     path::{self, fill_parameter},
 };
 use splice_proto::id::MapVersion;
@@ -39,8 +39,14 @@ pub enum ServiceCommand {
     List,
     /// Replace parts of a definition. A new command or environment is pending until it is deployed.
     Update(UpdateArguments),
-    /// Replace a hung holder with an empty instance. Its connections are reset and its state is lost.
-    Restart(ServiceName),
+    /// Replace a hung holder with its replica or, at the cost of its state and connections, with an empty instance.
+    Restart {
+        #[command(flatten)]
+        service: ServiceName,
+        /// Start an empty instance even if a replica is in sync.
+        #[arg(long)]
+        discard_state: bool,
+    },
     /// Stop a service and remove it. Its connections are reset.
     Delete {
         #[command(flatten)]
@@ -157,8 +163,9 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
             output.print_response(client.get(path::SERVICES), format_services).await
         }
         ServiceCommand::Update(arguments) => update_service(session, arguments).await,
-        ServiceCommand::Restart(ServiceName { name }) => {
-            let service = restart_service(session, &name).await?;
+        ServiceCommand::Restart { service: ServiceName { name }, discard_state } => {
+            let options = RestartQuery { discard_state, keep_revision: false };
+            let service = restart_service(session, &name, options).await?;
             print_when_served(session, &service, path::GATEWAYS).await
         }
         ServiceCommand::Delete { service: ServiceName { name }, expected_version } => {
@@ -247,9 +254,18 @@ async fn finish_creation(
     print_when_served(session, &service, gateways_path).await
 }
 
-/// Replaces the holder of service `name` with an empty instance, and waits for its start.
-pub async fn restart_service(session: &Session, name: &str) -> Result<Service> {
-    session.client.post(fill_parameter(path::SERVICE_RESTART, name)).send::<Service>().await?;
+/// Replaces the holder of service `name`, and waits for the next one.
+pub async fn restart_service(
+    session: &Session,
+    name: &str,
+    options: RestartQuery,
+) -> Result<Service> {
+    session
+        .client
+        .post(fill_parameter(path::SERVICE_RESTART, name))
+        .query(&options)
+        .send::<Service>()
+        .await?;
     let service = wait_for_start(session, name).await?;
     check_started(&service)?;
     Ok(service)

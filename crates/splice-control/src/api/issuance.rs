@@ -53,17 +53,18 @@ pub(super) async fn join_service(
     call.idempotency_key = call.idempotency_key.map(|key| key + &csr_hash);
     let JoinRequest { token, csr_pem, private_address, host, replace_holder } = request;
     let token_hash = hash_text(&token);
-    check_join(&call, &token_hash, replace_holder).await?;
+    let command = Command::Join { token_hash, private_address, host, replace_holder };
+    check_join(&call, &command, &token_hash, replace_holder).await?;
     // A request that cannot be signed must not commit a launch.
     let placeholder = Identity::Instance { service_id: ServiceId(0), instance_id: InstanceId(0) };
     call.node.certificates.sign_request(&csr_pem, &placeholder)?;
-    let command = Command::Join { token_hash, private_address, host, replace_holder };
     sign_launch(&call, call.write::<Launch>(command).await?.decode()?, &csr_pem)
 }
 
 /// Tells the leader of a process that must wait, because a takeover needs a replacement.
 async fn check_join(
     call: &Call,
+    command: &Command,
     token_hash: &TokenHash,
     replace_holder: bool,
 ) -> Result<(), ApiError> {
@@ -73,6 +74,12 @@ async fn check_join(
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::NoVacancy)
         && let Some(service_id) = map.get_token_service(token_hash)
     {
+        // The caller may have filled the vacancy itself, and lost the response.
+        if let Some(key) = &call.idempotency_key
+            && let Some(Ok(_)) = map.find_recorded_reply(&call.caller.to_string(), key, command)
+        {
+            return Ok(());
+        }
         drop(map);
         call.forward_heartbeat(Heartbeat::Standby(service_id)).await?;
     }

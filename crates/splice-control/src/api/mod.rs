@@ -94,7 +94,7 @@ fn register_endpoints() -> Registry {
             Post SERVICE_LOGS diagnostics::read_logs, "Read the output of a service's instances";
             Put TEMPLATE templates::set_template, "Create or replace a template";
             Delete TEMPLATE templates::delete_template, "Delete a template without services";
-            Post SERVICE_RESTART services::restart_service, "Start a new generation, with resets";
+            Post SERVICE_RESTART services::restart_service, "Fail over, or start an empty instance";
             Post SERVICE_JOIN_TOKENS issuance::create_join_token, "Create a join token";
             Delete SERVICE_JOIN_TOKENS issuance::revoke_join_tokens, "Revoke all join tokens";
 

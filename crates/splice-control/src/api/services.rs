@@ -2,7 +2,7 @@
 
 use splice_api::{
     ApplyRequest, ApplyResult, Committed, CreatedService, ErrorCode, Gateway, GatewayHeartbeat,
-    Service, ServiceSpec, ServiceUpdate, VersionQuery, WaitQuery,
+    RestartQuery, Service, ServiceSpec, ServiceUpdate, VersionQuery, WaitQuery,
 };
 use splice_map::{Command, TemplateCommand, Topic};
 
@@ -84,6 +84,12 @@ pub(super) async fn delete_service(call: Call<VersionQuery>, _: NoBody) -> JsonR
     call.write(command).await
 }
 
-pub(super) async fn restart_service(call: Call, _: NoBody) -> JsonResult<Service> {
-    call.write(Command::RestartService { name: call.parameter.clone() }).await
+pub(super) async fn restart_service(call: Call<RestartQuery>, _: NoBody) -> JsonResult<Service> {
+    let (name, RestartQuery { keep_revision, discard_state }) =
+        (call.parameter.clone(), call.query);
+    let command = match keep_revision || discard_state {
+        true => Command::RestartWithOptions { name, keep_revision, discard_state },
+        false => Command::RestartService { name },
+    };
+    call.write(command).await
 }

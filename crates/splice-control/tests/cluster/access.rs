@@ -212,7 +212,9 @@ async fn join_needs_a_current_token_and_certifies_one_key() {
     let [csr, other_csr] = [(); 2].map(|()| SigningRequest::generate().unwrap().csr_pem);
     assert_eq!(get_error_code(join_service("wrong", &csr).await), ErrorCode::Unauthenticated);
     assert_eq!(get_error_code(join_service(&token, "").await), ErrorCode::InvalidRequest);
-    assert_eq!(join_service(&token, &csr).await.unwrap().launch.service_name, "pod");
+    let launch = join_service(&token, &csr).await.unwrap().launch;
+    assert_eq!(launch.service_name, "pod");
+    assert_eq!(join_service(&token, &csr).await.unwrap().launch, launch);
     assert_eq!(get_error_code(join_service(&token, &other_csr).await), ErrorCode::NoVacancy);
     cluster.operator.delete(&tokens_path).send_for_bytes().await.unwrap();
     assert_eq!(get_error_code(join_service(&token, &csr).await), ErrorCode::Unauthenticated);

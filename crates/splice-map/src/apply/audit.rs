@@ -11,7 +11,9 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
         Command::UpdateService { name, .. } => format!("update service {name}"),
         Command::ApplyServices(specs) => format!("apply {} service definitions", specs.len()),
         Command::DeleteService { name, .. } => format!("delete service {name}"),
-        Command::RestartService { name } => format!("restart service {name}"),
+        Command::RestartService { name } | Command::RestartWithOptions { name, .. } => {
+            format!("restart service {name}")
+        }
         Command::RequestMove(request) => {
             let target = request.to.as_ref().map(|host| format!(" to host {host}"));
             let force = if request.force { " with force" } else { "" };

@@ -50,6 +50,7 @@ fn visit_service_timers(service: &mut ServiceRecord, visit: &impl Fn(&mut u64)) 
     service.ownership.pending_urls.iter_mut().for_each(|pending| visit(&mut pending.added_at_ms));
     service.trial.iter_mut().for_each(|trial| visit(&mut trial.started_at_ms));
     service.activation.iter_mut().for_each(|activation| visit(&mut activation.at_ms));
+    service.policy_due_at_ms.iter_mut().for_each(visit);
     service.replication.visit_timers(visit);
     service.join_tokens.values_mut().for_each(visit);
     service.instances.iter_mut().for_each(|instance| visit(&mut instance.launched_at_ms));

@@ -18,6 +18,12 @@ impl RouteMap {
                     }
                 });
             }
+            Decision::ConvertToReaddress { move_id, reason } => {
+                self.update_by_move(move_id, |service, _| {
+                    let record = service.get_move_mut(move_id).filter(|it| it.attempt.is_none());
+                    record.map(|record| record.convert_to_readdress(reason))
+                });
+            }
             Decision::Refuse { move_id, reason } => {
                 self.finish_move_in(move_id, MovePhase::Queued, MoveOutcome::Refused, Some(reason));
             }

@@ -72,18 +72,39 @@ impl RouteMap {
         }
         let service_id =
             self.find_joinable_service(token_hash, replace_holder, self.cluster.time_ms)?.id();
+        let due_move = self.find_due_move(&self.services[&service_id], self.cluster.time_ms);
+        let due_move_id = due_move.map(MoveRecord::id).filter(|_| self.cluster.is_version_4());
         let location = Location::Joined { host, address };
         let launch = self.update_service(service_id, |service, cluster| {
             if service.needs_first_instance() {
                 service.add_instance(location, AddressPolicy::default(), cluster);
+            } else if let Some(move_id) = due_move_id {
+                service.admit_move(move_id, location, cluster);
             } else {
-                service.ensure_move_requested(cluster);
+                service.ensure_move_requested(false, cluster);
                 service.admit_move(service.get_admissible_move()?.id(), location, cluster);
             }
             service.get_successor().map(|instance| service.describe_launch(instance, cluster))
         });
         let launch = launch.flatten().expect("find_joinable_service found the service idle");
         Ok(Reply::Launch(Box::new(launch)))
+    }
+
+    /// Returns a move that waits only for an instance to join.
+    fn find_due_move<'a>(&self, service: &'a ServiceRecord, now_ms: u64) -> Option<&'a MoveRecord> {
+        let is_due = |record: &&MoveRecord| record.due_at_ms <= now_ms;
+        if !self.cluster.is_version_4() {
+            return service.get_admissible_move().filter(is_due);
+        }
+        service.iter_admissible_moves().filter(is_due).find(|record| {
+            let id = record.status.operation_id;
+            let active_moves = self.iter_in_transition().filter_map(ServiceRecord::get_active_move);
+            id.and_then(|id| self.cluster.operations.get(&id)?.max_concurrent_moves).is_none_or(
+                |limit| {
+                    active_moves.filter(|it| it.status.operation_id == id).count() < limit as usize
+                },
+            )
+        })
     }
 
     fn find_joinable_service(
@@ -99,11 +120,10 @@ impl RouteMap {
             .ok_or_else(|| {
                 ApiError::new(ErrorCode::Unauthenticated, "the join token is unknown or expired")
             })?;
-        let is_due = |record: &MoveRecord| record.due_at_ms <= now_ms;
         let is_launch_due =
             service.recovery.launch_due_at_ms <= now_ms || self.cluster.is_version_1();
         let needs_instance = (service.needs_first_instance() && is_launch_due)
-            || service.get_admissible_move().is_some_and(is_due)
+            || self.find_due_move(service, now_ms).is_some()
             || (replace_holder && service.is_idle());
         needs_instance.then_some(service).ok_or_else(|| {
             let message = format!("service {} needs no new instance now", service.spec.name);

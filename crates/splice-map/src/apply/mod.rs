@@ -24,7 +24,7 @@ mod services;
 mod templates;
 mod trials;
 
-use splice_api::{AgentReport, ApiError, Committed, ErrorCode, OperationPlan};
+use splice_api::{AgentReport, ApiError, Committed, ErrorCode, OperationPlan, RestartQuery};
 use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
 pub(crate) use self::ownership::PreviousOwnership;
@@ -115,7 +115,12 @@ impl RouteMap {
             Command::UpdateService { name, update } => return self.redefine_service(&name, update),
             Command::ApplyServices(specs) => return self.apply_services(specs),
             Command::Template(command) => return self.apply_template_command(command),
-            Command::RestartService { name } => return self.restart_service(&name),
+            Command::RestartService { name } => {
+                return self.restart_service(&name, RestartQuery::default());
+            }
+            Command::RestartWithOptions { name, keep_revision, discard_state } => {
+                return self.restart_service(&name, RestartQuery { keep_revision, discard_state });
+            }
             Command::RequestMove(request) => return self.request_move(request),
             Command::RequestBatch(request) => return self.request_batch(request),
             Command::Reshuffle(request) => return self.request_reshuffle(&request),

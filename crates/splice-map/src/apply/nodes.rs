@@ -109,7 +109,8 @@ impl RouteMap {
         let lost_incarnations = old_peer.map_or(Vec::new(), |peer| peer.lost_incarnations.clone());
         self.unregister_gateway(&name);
         self.cluster.expired_gateways.remove(&name);
-        self.cluster.drained_expired_gateways.remove(&name);
+        let was_drained = self.cluster.drained_expired_gateways.remove(&name);
+        let is_draining = is_draining || was_drained && self.cluster.is_version_4();
 
         // The process that holds the lock may be the one that ran the last incarnation, so it
         // inherits that incarnation's duty to confirm fences.
@@ -165,6 +166,12 @@ impl RouteMap {
         is_draining: bool,
         close_over_ms: Option<u64>,
     ) -> Result<(), ApiError> {
+        if !is_draining
+            && self.cluster.is_version_4()
+            && self.cluster.drained_expired_gateways.remove(name)
+        {
+            return Ok(());
+        }
         self.cluster.get_gateway(name)?;
         if close_over_ms.is_some_and(|it| it > MAX_CLOSE_OVER_MS) {
             let message = format!("close_over_ms exceeds {MAX_CLOSE_OVER_MS}, which is 7 days");

@@ -6,7 +6,7 @@ use splice_api::{
 };
 use splice_proto::id::MoveId;
 
-use super::{check_range, check_version};
+use super::{check_range, check_version, policy::compute_phase_time_ms};
 use crate::{
     Relocation, Reply, RouteMap,
     service::{MoveGoal, MoveRecord, MoveSchedule, Position, ServiceRecord},
@@ -26,6 +26,8 @@ pub(super) struct OperationOptions {
     evacuated_host: Option<String>,
     pub watch: OperationWatch,
     pub spread_ms: u64,
+    /// Set for a round of the policy, whose moves have fixed phases instead of random delays.
+    pub round_start_ms: Option<u64>,
     max_concurrent_moves: Option<u32>,
     dry_run: bool,
 }
@@ -37,6 +39,7 @@ impl OperationOptions {
             watch: OperationWatch::default(),
             evacuated_host: None,
             spread_ms: 0,
+            round_start_ms: None,
             max_concurrent_moves: None,
             dry_run,
         }
@@ -200,9 +203,14 @@ impl RouteMap {
         let result = if options.dry_run {
             self.check_move(&request).map(|_| None)
         } else {
+            let delay_ms = match options.round_start_ms.zip(self.index.names.get(&service)) {
+                Some((start_ms, &id)) => compute_phase_time_ms(id, start_ms, options.spread_ms)
+                    .saturating_sub(self.cluster.time_ms),
+                None => self.cluster.random.draw_below(options.spread_ms),
+            };
             let schedule = MoveSchedule {
                 operation_id: Some(self.version()),
-                delay_ms: self.cluster.random.draw_below(options.spread_ms),
+                delay_ms,
                 position: if options.spread_ms == 0 { position } else { Position::default() },
                 evacuated_host: options.evacuated_host.clone(),
                 goal,
@@ -261,7 +269,7 @@ impl RouteMap {
         Err(ApiError::new(ErrorCode::Refused, refusal))
     }
 
-    fn has_other_host(&self, service: &ServiceRecord) -> bool {
+    pub(super) fn has_other_host(&self, service: &ServiceRecord) -> bool {
         let instance = service.get_successor().or(service.get_holder());
         let current_host = instance.map(|instance| &instance.host);
         self.cluster

@@ -1,11 +1,12 @@
 //! The recurring reshuffle. It never changes what a service runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::{
     ApiError, ErrorCode, MoveMode, MoveRequest, OperationId, OperationKind, PolicyStatus,
     PolicyUpdate, ReshufflePolicy,
 };
+use splice_proto::id::ServiceId;
 
 use super::{
     check_range, check_version,
@@ -41,6 +42,7 @@ impl RouteMap {
         }
         let rounds = self.get_unfinished_rounds();
         self.cancel_moves(|record| is_queued_in(record, &rounds));
+        self.services.values_mut().for_each(|service| service.policy_due_at_ms = None);
         self.cluster.policy = PolicyStatus {
             next_round_at_ms: policy.as_ref().map(|_| self.cluster.time_ms),
             policy,
@@ -58,14 +60,27 @@ impl RouteMap {
         let Some(policy) = policy.filter(|_| next_round_at_ms == Some(due_at_ms)) else { return };
         let (rounds, is_version_1) = (self.get_unfinished_rounds(), self.cluster.is_version_1());
         let is_single_host = self.cluster.hosts.len() == 1;
+        let (now_ms, is_version_4) = (self.cluster.time_ms, self.cluster.is_version_4());
+        // A round that starts late must not skip the services whose phase has just passed.
+        let is_on_schedule = is_version_4 && now_ms < due_at_ms + policy.interval_ms;
+        let start_ms = if is_on_schedule { due_at_ms } else { now_ms };
+        // A move from the very end of the last round does not replace that of this one.
+        let is_backlog = |record: &MoveRecord| {
+            is_queued_in(record, &rounds)
+                && (!is_version_4 || record.due_at_ms + policy.interval_ms / 2 < now_ms)
+        };
+        let has_other_hosts: BTreeMap<_, _> = (self.select_services(&policy.selection).iter())
+            .map(|it| (it.id(), self.has_other_host(it)))
+            .collect();
         let requests = self.build_requests(&policy.selection, |service| {
-            if service.moves.iter().any(|record| is_queued_in(record, &rounds))
+            if service.moves.iter().any(is_backlog)
                 || (halt_reason.is_some() && !service.has_agent())
             {
                 return None;
             }
             let should_stay = halt_reason.is_some()
                 || is_single_host
+                || (is_version_4 && !has_other_hosts[&service.id()])
                 || service.get_move_refusal().is_some()
                 || service.get_open_trial().is_some();
             let is_readdress = should_stay && service.has_agent() && !is_version_1;
@@ -74,8 +89,15 @@ impl RouteMap {
         });
         let mut options = OperationOptions::new(OperationKind::PolicyRound, false);
         options.spread_ms = policy.interval_ms;
+        options.round_start_ms = is_version_4.then_some(start_ms);
+        for (id, service) in self.services.iter_mut().filter(|_| is_version_4) {
+            let due_at_ms = compute_phase_time_ms(*id, start_ms, policy.interval_ms);
+            service.policy_due_at_ms = has_other_hosts
+                .contains_key(id)
+                .then(|| service.policy_due_at_ms.unwrap_or(due_at_ms));
+        }
         self.cluster.policy.operation_id = self.start_operation(requests, &options).operation_id;
-        self.cluster.policy.next_round_at_ms = Some(self.cluster.time_ms + policy.interval_ms);
+        self.cluster.policy.next_round_at_ms = Some(start_ms + policy.interval_ms);
     }
 
     /// Refuses a policy that could change the address of none of the services that it selects.
@@ -99,6 +121,13 @@ impl RouteMap {
             .filter_map(|round| round.finished_at_ms.is_none().then_some(round.operation_id))
             .collect()
     }
+}
+
+/// Returns when the service moves in the round that begins at `start_ms`. Its random id gives it
+/// the same phase in every round, so that its moves are `interval_ms` apart.
+pub(super) fn compute_phase_time_ms(service_id: ServiceId, start_ms: u64, interval_ms: u64) -> u64 {
+    let phase_ms = (service_id.0 % u128::from(interval_ms)) as u64;
+    start_ms + (phase_ms + interval_ms - start_ms % interval_ms) % interval_ms
 }
 
 fn is_queued_in(record: &MoveRecord, operations: &BTreeSet<OperationId>) -> bool {

@@ -121,7 +121,7 @@ impl RouteMap {
                         let reason =
                             format!("gateways cannot reach service {} on it", service.spec.name);
                         cluster.quarantine_host(&holder.host, reason);
-                        service.ensure_move_requested(cluster);
+                        service.ensure_move_requested(false, cluster);
                     }
                 });
             }

@@ -104,6 +104,13 @@ impl RouteMap {
             };
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
+        if *selection == Selection::default() && to_revision.is_none() {
+            let version = deployments[0].1.version;
+            self.check_latest_deployment(version)?;
+            if !request.dry_run {
+                self.cluster.history.irreversible_deployments.remove(&version);
+            }
+        }
         for (name, deployment) in deployments.iter().filter(|_| !request.dry_run) {
             self.update_definition(self.index.names[name], |service, cluster| {
                 // An update after the deployment stays, unless the operator names a revision.
@@ -154,6 +161,26 @@ impl RouteMap {
         Some(())
     }
 
+    /// Fails if a deployment that cannot be undone is later than the one of `version`.
+    fn check_latest_deployment(&self, version: OperationId) -> Result<(), ApiError> {
+        let unfinished = (self.iter_unfinished_moves())
+            .filter(|it| it.goal == MoveGoal::ReplaceProgram && self.cluster.is_version_4())
+            .filter_map(|it| it.status.operation_id.filter(|_| it.status.outcome.is_none()));
+        let message = match (unfinished.max(), self.cluster.history.irreversible_deployments.last())
+        {
+            (Some(id), _) if id > version => format!(
+                "operation {id} deploys a replaced program, which no undo can bring back: cancel it"
+            ),
+            (_, Some(&latest)) if latest > version => {
+                "the latest deployment replaced a program, or \
+                 its services were deleted: select the services to undo an earlier one"
+                    .to_owned()
+            }
+            _ => return Ok(()),
+        };
+        Err(ApiError::new(ErrorCode::Refused, message))
+    }
+
     fn list_reversible_deployments(
         &self,
         selection: &Selection,
@@ -161,7 +188,7 @@ impl RouteMap {
     ) -> Vec<(String, Deployment)> {
         let services = self.select_services(selection);
         let find_deployment =
-            |it: &ServiceRecord| it.revisions.find_reversible_deployment(to_revision);
+            |it: &ServiceRecord| it.find_reversible_deployment(to_revision, &self.cluster);
         let candidates = services.iter().filter_map(|service| match self.cluster.is_version_3() {
             true => find_deployment(service),
             false => service.revisions.last_deployment,

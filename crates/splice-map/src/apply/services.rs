@@ -2,8 +2,8 @@
 
 use serde_with::ser::SerializeAsWrap;
 use splice_api::{
-    ApiError, ErrorCode, LAUNCH_FILE_VARIABLE, MAX_REPLICAS, MoveOutcome, ServiceSpec,
-    ServiceUpdate, validate_name,
+    ApiError, ErrorCode, LAUNCH_FILE_VARIABLE, MAX_REPLICAS, MoveOutcome, MoveRequest,
+    RestartQuery, ServiceSpec, ServiceUpdate, TEMPLATE_LABEL, validate_name,
 };
 use splice_proto::id::{MapVersion, ServiceId};
 
@@ -11,7 +11,7 @@ use super::{check_range, check_version, listen::is_literal_conflict};
 use crate::{
     FormatVersion, Reply, RouteMap, Stored,
     query::describe_service,
-    service::{Deployment, Revision, ServiceRecord},
+    service::{Deployment, MoveGoal, MoveSchedule, Revision, ServiceRecord},
 };
 
 const MAX_LISTEN_URLS: usize = 64;
@@ -61,11 +61,19 @@ impl RouteMap {
             spec.environment.remove(key);
         }
         spec.environment.extend(update.set_environment);
+        if let Some(template) = service.spec.labels.get(TEMPLATE_LABEL)
+            && self.cluster.is_version_4()
+        {
+            spec.labels.entry(TEMPLATE_LABEL.to_owned()).or_insert_with(|| template.clone());
+        }
         check_same_kind(&service.spec, &spec)?;
         self.check_spec(service_id, &spec)?;
         self.check_change(Some(&service.spec), &spec)?;
         self.replace_definition(service_id, spec);
-        if names_revision && let Some(service) = self.services.get_mut(&service_id) {
+        if names_revision
+            && !self.cluster.is_version_4()
+            && let Some(service) = self.services.get_mut(&service_id)
+        {
             service.revisions.is_latest_failed = false;
         }
         Ok(self.build_service_reply(service_id))
@@ -97,17 +105,43 @@ impl RouteMap {
         }
     }
 
-    pub(super) fn restart_service(&mut self, name: &str) -> Result<Reply, ApiError> {
+    pub(super) fn restart_service(
+        &mut self,
+        name: &str,
+        options: RestartQuery,
+    ) -> Result<Reply, ApiError> {
         let service_id = self.find_service(name)?.id();
         self.update_service(service_id, |service, cluster| {
+            let reason = "restarted by an operator";
+            // The replica of a canary runs the untried build too.
+            if !options.discard_state
+                && !service.recovery.is_finished
+                && service.get_open_trial().is_none()
+                && service.route.pending.is_none()
+                && cluster.is_version_4()
+                && service.promote_replica(reason, cluster).is_some()
+            {
+                if !options.keep_revision
+                    && service.revisions.get_pending_index().is_some()
+                    && !service.revisions.is_latest_failed
+                {
+                    let request =
+                        MoveRequest { service: name.to_owned(), ..MoveRequest::default() };
+                    let schedule =
+                        MoveSchedule { goal: MoveGoal::UseLatest, ..MoveSchedule::default() };
+                    service.enqueue_move(request, schedule, cluster);
+                }
+                return;
+            }
             let is_latest_on_trial = service.get_open_trial().is_some()
                 && service.revisions.get_pending_index().is_none();
             if service.route.holder.is_some() {
-                service.fence_generation("restarted by an operator".to_owned(), cluster);
+                service.fence_generation(reason.to_owned(), cluster);
             }
             let (previous, revisions) = (service.revisions.running, &mut service.revisions);
             if let Some(revision_index) = revisions.get_pending_index()
                 && !is_latest_on_trial
+                && !options.keep_revision
                 && !revisions.is_latest_failed
             {
                 revisions.running.revision_index = revision_index;
@@ -117,6 +151,7 @@ impl RouteMap {
                     revisions.record_deployment(deployment, cluster);
                     // An earlier operation is not to blame for this revision.
                     service.trial = None;
+                    service.skip_superseded_moves(cluster);
                 }
             }
             (service.recovery.failure_count, service.recovery.launch_due_at_ms) = (0, 0);
@@ -145,6 +180,8 @@ impl RouteMap {
 
     fn mark_deleted(&mut self, service_id: ServiceId) {
         self.update_definition(service_id, |service, cluster| {
+            let deployment = service.find_reversible_deployment(None, cluster);
+            cluster.record_irreversible_deployment(deployment.map(|it| it.version));
             for mut status in service.moves.drain(..).map(|record| record.status) {
                 if status.outcome.is_none() {
                     status.outcome = Some(MoveOutcome::Failed);

@@ -193,7 +193,11 @@ impl RouteMap {
                 name,
                 port,
             )?;
-            if urls.iter().all(|url| self.find_listen_conflict(url, ServiceId(0)).is_none()) {
+            let is_used = |url| match self.cluster.is_version_4() {
+                true => self.index.listen_urls.is_address_used(url),
+                false => self.find_listen_conflict(url, ServiceId(0)).is_some(),
+            };
+            if !urls.iter().any(is_used) {
                 return self.fill_template(template_name, template, name, port);
             }
         }

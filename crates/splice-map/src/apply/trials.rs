@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use splice_api::{Directive, MoveMode, MoveOutcome, OperationId, OperationKind};
+use splice_api::{Directive, MoveOutcome, OperationId, OperationKind};
 use splice_proto::id::{Epoch, InstanceId, MoveId, ServiceId};
 
 use crate::{
@@ -84,7 +84,17 @@ impl RouteMap {
         let build = Build { program_digest, ..instance.build };
         let attempt = (service.get_active_move().filter(|_| !service.is_any_replica(instance_id)))
             .map(|record| (record.id(), self.choose_withdrawal(service, record, build)));
+        let replacing_move = service.get_active_move().filter(|record| {
+            matches!(record.goal, MoveGoal::ReplaceProgram | MoveGoal::UseLatest)
+                && matches!(attempt, Some((_, None | Some(Withdrawal::AwaitBatch))))
+                && matches!(
+                    service.list_trial_subjects(record, build)[..],
+                    [TrialSubject::Program { .. }, ..]
+                )
+        });
+        let deployment = replacing_move.map(|it| it.status.operation_id.unwrap_or(self.version()));
         self.update_service(service.id(), |service, cluster| {
+            cluster.record_irreversible_deployment(deployment);
             service.get_instance_mut(instance_id)?.build = build;
             let (move_id, withdrawal) = attempt?;
             service.get_move_mut(move_id)?.reported_digest = Some(program_digest);
@@ -107,7 +117,10 @@ impl RouteMap {
                     service.fail_activation(&reason, cluster)
                 });
             }
-            WatchStep::FinishOperation(id) => self.cluster.finish_operation(id),
+            WatchStep::FinishOperation(id) => {
+                self.cluster.finish_operation(id);
+                self.clear_failed_survivors(id);
+            }
             WatchStep::EndLateWatch(id) => drop(self.cluster.late_watches.remove(&id)),
         }
     }
@@ -149,6 +162,28 @@ impl RouteMap {
         }
     }
 
+    /// Accepts the revisions that a halted operation has left running, if the rollout `id` has
+    /// succeeded with the same change.
+    fn clear_failed_survivors(&mut self, id: OperationId) -> Option<()> {
+        let operation = self.cluster.operations.get(&id)?;
+        let watch = (self.cluster.late_watches.get(&id)).filter(|_| {
+            operation.kind == OperationKind::Rollout
+                && operation.has_succeeded()
+                && self.cluster.is_version_4()
+        })?;
+        for service in self.services.values_mut() {
+            if service.revisions.is_latest_failed
+                && service.revisions.get_pending_index().is_none()
+                && service.get_open_trial().is_none()
+                && let Some(trial) = &mut service.trial
+                && trial.subjects.iter().all(|it| watch.passed_trial_counts.contains_key(it))
+            {
+                (service.revisions.is_latest_failed, trial.operation_id) = (false, Some(id));
+            }
+        }
+        Some(())
+    }
+
     fn choose_withdrawal(
         &self,
         service: &ServiceRecord,
@@ -158,7 +193,7 @@ impl RouteMap {
         let is_failed = self.cluster.failed_programs.contains(&build.program_digest)
             && build.program_digest != service.revisions.running.program_digest
             && matches!(record.goal, MoveGoal::KeepRunning | MoveGoal::UseLatest)
-            && !record.request.force;
+            && (!record.request.force || self.cluster.is_version_4());
         let Some(id) = record.status.operation_id else {
             // A holder that asks for a move is about to end, so it has nothing to lose.
             return (is_failed && record.goal == MoveGoal::UseLatest)
@@ -194,18 +229,19 @@ fn withdraw_target(
     host: &str,
     cluster: &mut Cluster,
 ) -> Option<()> {
-    let MoveRecord { request, status, .. } = service.requeue_move(move_id)?;
+    let record = service.requeue_move(move_id)?;
     match withdrawal {
         Withdrawal::AwaitBatch => {}
         Withdrawal::Readdress => {
-            (request.mode, status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
-            status.reason = Some(format!("the program on host {host} is not the running one"));
+            record
+                .convert_to_readdress(format!("the program on host {host} is not the running one"));
         }
         Withdrawal::Skip { reason } => service.skip_move(move_id, reason, cluster)?,
         Withdrawal::RefuseFailedProgram => {
+            let alternative = if cluster.is_version_4() { "" } else { " or force" };
             let reason = format!(
                 "the program on host {host} has failed a trial: replace it, or deploy it with \
-                 `rollout start` or force"
+                 `rollout start`{alternative}"
             );
             service.finish_move(move_id, MoveOutcome::Refused, Some(reason), cluster)?;
         }

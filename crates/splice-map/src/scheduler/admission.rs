@@ -1,4 +1,4 @@
-//! Admission: first instances, then replicas, then single moves, then the moves of operations by due time.
+//! Admission: departures, then first instances, then replicas, then single moves, then the moves of operations by due time.
 
 use std::{
     cmp::Reverse,
@@ -7,8 +7,8 @@ use std::{
 
 use rand::Rng;
 use rustc_hash::FxHashSet;
-use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId};
-use splice_proto::id::MoveId;
+use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId, OperationKind};
+use splice_proto::id::{MoveId, ServiceId};
 
 use super::{
     Observation,
@@ -32,6 +32,10 @@ const MIN_QUEUE_TIMEOUT_TO_PACING_RATIO: u64 = 3;
 /// An operation that is behind its pacing, as after a leader change, catches up at this share of
 /// its rate. Starting all overdue moves at once overloads the hosts' networks.
 const MAX_RATE_PERCENT: u64 = 125;
+/// A move of the policy waits this long for room on another host, or a quarter of a short interval.
+const POLICY_TARGET_TIMEOUT_MS: u64 = 5_000;
+/// After this wait for a host's budget, a terminating holder displaces a target that is not ready.
+const PREEMPTION_DELAY_MS: u64 = 5_000;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
 /// Returns `false` if nothing was due, in which case no host was visited.
@@ -61,27 +65,33 @@ pub(super) fn plan_admissions(
         reservations,
         canaries: CanarySelector::new(observation, proven),
         trial_counts: BTreeMap::new(),
+        admitted_services: FxHashSet::default(),
         decisions,
     };
+    let max_blocked_count = if should_scan { usize::MAX } else { MAX_BLOCKED_MOVES };
+    admission.admit_moves(max_blocked_count, true);
+    admission.capacity.count_stalled_launches(true);
     for service in launches {
         if !admission.capacity.has_candidates() {
             break;
         }
         admission.plan_launch(service);
     }
+    admission.capacity.count_stalled_launches(false);
     // A move replaces the replica, so a service with a due move gets one only if that must wait.
     let (moving, staying): (Vec<_>, Vec<_>) =
         observation.iter_due_replicas().partition(|service| {
-            service.get_admissible_move().is_some_and(|record| record.due_at_ms <= now_ms)
+            service.iter_admissible_moves().any(|record| record.due_at_ms <= now_ms)
         });
     admission.plan_replicas(staying.into_iter(), should_scan);
-    admission.admit_moves(if should_scan { usize::MAX } else { MAX_BLOCKED_MOVES });
+    admission.admit_moves(max_blocked_count, false);
     let admitted: FxHashSet<_> = admission.iter_admitted().map(MoveRecord::id).collect();
     let is_waiting =
         |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
         admission.scan_queued_moves(&admitted);
+        admission.preempt_stalled_move();
         if admitted.is_empty() {
             admission.evict_blocking_replica();
         }
@@ -96,6 +106,7 @@ struct MovePlanner<'a, 'b> {
     canaries: CanarySelector<'a>,
     /// The moves that this plan adds to each batch of untried builds.
     trial_counts: BTreeMap<(OperationId, TrialSubject), usize>,
+    admitted_services: FxHashSet<ServiceId>,
     decisions: &'b mut Vec<Decision>,
 }
 
@@ -146,11 +157,84 @@ impl<'a> MovePlanner<'a, '_> {
         self.decisions.extend(eviction);
     }
 
+    /// Ends one attempt whose target is not ready, if a terminating holder needs its budget.
+    fn preempt_stalled_move(&mut self) -> Option<()> {
+        let observation @ Observation { map, .. } = self.observation;
+        let is_overdue = |time_ms| !observation.is_recent(time_ms, PREEMPTION_DELAY_MS);
+        let single_queues = map.index.queues.iter().take_while(|((id, _), _)| id.is_none());
+        let blocked_hosts: FxHashSet<_> = single_queues
+            .filter_map(|((_, source_host), queue)| {
+                let (service, record) =
+                    (queue.iter().take_while(|((due_at_ms, _), _)| is_overdue(*due_at_ms)))
+                        .filter(|(_, service_id)| !self.admitted_services.contains(service_id))
+                        .filter_map(|&((_, move_id), _)| map.find_move(move_id))
+                        .find(|(_, record)| record.is_terminating())?;
+                let result = self.capacity.check_queue(None, source_host);
+                match result.and_then(|()| self.select_hosts(service, record, source_host)) {
+                    Err(Blocker::HostBudget(host) | Blocker::TransferBudget(host)) => Some(host),
+                    _ => None,
+                }
+            })
+            .collect();
+        let (service, target) = (map.iter_in_transition())
+            .filter(|service| service.get_active_move().is_some())
+            .filter(|service| !service.moves.iter().any(MoveRecord::is_terminating))
+            .filter_map(|service| Some((service, service.get_successor()?)))
+            .find(|(service, target)| {
+                let mut instances = service.get_holder().into_iter().chain([*target]);
+                target.pid.is_none()
+                    && is_overdue(target.launched_at_ms)
+                    && instances.any(|it| blocked_hosts.contains(it.host.as_str()))
+            })?;
+        let reason = format!(
+            "the instance on host {} was not ready in {PREEMPTION_DELAY_MS} ms, and a holder that \
+             got SIGTERM needed its budget",
+            target.host
+        );
+        let epoch = target.first_placement.epoch;
+        self.decisions.push(Decision::AbandonTarget { service_id: service.id(), epoch, reason });
+        Some(())
+    }
+
+    /// Turns a move of the policy into a readdress if no other host can take its service.
+    fn plan_fallback_readdress(
+        &mut self,
+        record: &MoveRecord,
+        source_host: &'a str,
+        blocker: Blocker,
+    ) -> Option<()> {
+        use Blocker::*;
+        let cluster = &self.observation.map.cluster;
+        let operation = cluster.operations.get(&record.status.operation_id?)?;
+        let timeout_ms = match blocker {
+            NoHost | Shutdown(_) => 0,
+            Address(_) | InstanceLimit(_) | Memory(_) => {
+                POLICY_TARGET_TIMEOUT_MS.min(cluster.policy.policy.as_ref()?.interval_ms / 4)
+            }
+            _ => self.observation.config.queue_timeout_ms / 2,
+        };
+        if operation.kind == OperationKind::PolicyRound
+            && record.request.mode == MoveMode::Move
+            && cluster.is_version_4()
+            && !self.observation.is_recent(record.due_at_ms, timeout_ms)
+            && self.capacity.check_readdress(source_host).is_ok()
+        {
+            let reason = format!("a move would wait for {blocker}");
+            self.decisions.push(Decision::ConvertToReaddress { move_id: record.id(), reason });
+        }
+        Some(())
+    }
+
     /// Merges the queues lazily, and drops a whole queue once a budget that it shares is used up.
-    fn admit_moves(&mut self, max_blocked_count: usize) {
+    fn admit_moves(&mut self, max_blocked_count: usize, only_departures: bool) {
         let Observation { map, now_ms, .. } = self.observation;
-        let mut queues: Vec<_> =
-            map.index.queues.iter().map(|(key, queue)| (key, queue.iter())).collect();
+        let mut queues: Vec<_> = map
+            .index
+            .queues
+            .iter()
+            .take_while(|(key, _)| !only_departures || key.0.is_none())
+            .map(|(key, queue)| (key, queue.iter()))
+            .collect();
         let queue_count = queues.len();
         let mut pop_due = |index: usize| {
             let (key, entries) = &mut queues[index];
@@ -168,11 +252,19 @@ impl<'a> MovePlanner<'a, '_> {
                 Err(_) => continue,
             }
             let service = &map.services[&service_id];
-            let Some(record) = service.get_move(move_id) else { continue };
+            let record = (service.find_admissible_move(move_id, &map.cluster))
+                .filter(|it| !only_departures || it.departure.is_some())
+                .filter(|_| !self.admitted_services.contains(&service_id));
+            let Some(record) = record else {
+                blocked_count += 1;
+                heads.extend(pop_due(index));
+                continue;
+            };
             match self.select_hosts(service, record, &key.1) {
                 Ok((host, replica_host)) => {
                     self.reservations.release_target(service_id, &mut self.capacity);
                     self.capacity.reserve_move(service, record, host);
+                    self.admitted_services.insert(service_id);
                     for key in list_trial_batches(service, record) {
                         *self.trial_counts.entry(key).or_default() += 1;
                     }
@@ -186,7 +278,10 @@ impl<'a> MovePlanner<'a, '_> {
                 // Smaller moves must not keep overtaking one that needs the whole budget.
                 Err(Blocker::TransferBudget(host)) if host == key.1 => continue,
                 Err(Blocker::Pacing) => continue,
-                Err(_) => blocked_count += 1,
+                Err(blocker) => {
+                    self.plan_fallback_readdress(record, &key.1, blocker);
+                    blocked_count += 1;
+                }
             }
             heads.extend(pop_due(index));
         }
@@ -331,10 +426,22 @@ impl<'a> MovePlanner<'a, '_> {
         let in_flight = moves.filter(|record| record.attempt.is_some());
         let testing = (self.observation.map.cluster.watches.iter())
             .filter_map(|(&id, watch)| self.observation.is_testing_builds(id, watch).then_some(id));
+        // Under `max_concurrent_moves`, nothing is in flight until the next standby asks to join.
+        let Observation { map, config, .. } = self.observation;
+        let joining = (map.iter_in_transition().filter(|service| !service.has_agent()))
+            .flat_map(|service| &service.moves)
+            .filter_map(|record| record.status.operation_id)
+            .filter(|id| {
+                let activated_at_ms = map.cluster.watches.get(id).and_then(|it| it.activated_at_ms);
+                map.cluster.operations.get(id).is_some_and(|it| it.max_concurrent_moves.is_some())
+                    && activated_at_ms
+                        .is_some_and(|it| self.observation.is_recent(it, config.queue_timeout_ms))
+            });
         in_flight
             .chain(self.iter_admitted())
             .filter_map(|found| found.status.operation_id)
             .chain(testing)
+            .chain(joining)
             .collect()
     }
 }

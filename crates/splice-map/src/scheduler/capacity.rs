@@ -25,6 +25,9 @@ const MAX_COMPARED_HOSTS: usize = 512;
 /// The time over which the start rate of an operation is measured.
 pub(super) const RATE_WINDOW_MS: u64 = 200;
 
+/// A first instance that has been starting for this long delays only other first instances.
+const STALLED_LAUNCH_MS: u64 = 3_000;
+
 /// What a move or launch waits for.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
 pub(super) enum Blocker<'a> {
@@ -50,6 +53,8 @@ pub(super) enum Blocker<'a> {
     Agent(&'a str),
     #[error("host {0} to be uncordoned")]
     Cordon(&'a str),
+    #[error("host {0} to finish `agent --stop-instances`")]
+    Shutdown(&'a str),
     #[error("a free address in the pool of host {0}")]
     Address(&'a str),
     #[error("fewer than max_instances instances on host {0}")]
@@ -77,6 +82,7 @@ pub(super) struct Capacity<'a> {
     schedulable: Vec<usize>,
     free_addresses: FxHashMap<AddressPool, u64>,
     active_move_count: u32,
+    counts_stalled_launches: bool,
     group_move_counts: FxHashMap<&'a str, u32>,
     operation_move_counts: FxHashMap<OperationId, u32>,
     /// The operations with a source that is about to free its capacity.
@@ -96,7 +102,9 @@ struct HostUsage<'a> {
     pool: AddressPool,
     is_live: bool,
     is_cordoned: bool,
-    /// It is quarantined, or has missed heartbeats and may be dead.
+    is_stopping_instances: bool,
+    expects_power_off: bool,
+    /// It is quarantined, expects a power-off, or has missed heartbeats and may be dead.
     is_unreliable: bool,
     last_start_version: MapVersion,
     /// The weight of the services that it will hold once the work in progress is done.
@@ -105,6 +113,8 @@ struct HostUsage<'a> {
     free_instance_count: u32,
     supports_replicas: bool,
     incoming_count: u32,
+    /// The part of `incoming_count` that has exceeded [`STALLED_LAUNCH_MS`].
+    stalled_launch_count: u32,
     outgoing_count: u32,
     transfer_bytes: u64,
     available_memory_bytes: u64,
@@ -129,6 +139,7 @@ impl<'a> Capacity<'a> {
             schedulable: Vec::new(),
             free_addresses: FxHashMap::default(),
             active_move_count: 0,
+            counts_stalled_launches: false,
             group_move_counts: FxHashMap::default(),
             operation_move_counts: FxHashMap::default(),
             retiring_operations: BTreeSet::new(),
@@ -140,7 +151,14 @@ impl<'a> Capacity<'a> {
             let target_host = service.get_successor().map(|instance| instance.host.as_str());
             match (service.get_active_move(), target_host) {
                 (Some(record), _) => capacity.charge_move(service, record, target_host),
-                (None, Some(host)) => capacity.charge_launch(service, host),
+                (None, Some(host)) => {
+                    capacity.charge_launch(service, host);
+                    let is_stalled = service.get_successor().is_some_and(|it| {
+                        !observation.is_recent(it.launched_at_ms, STALLED_LAUNCH_MS)
+                    });
+                    capacity
+                        .update_host(host, |it| it.stalled_launch_count += u32::from(is_stalled));
+                }
                 (None, None) => {}
             }
             if let Some(replica) = service.get_replica().filter(|_| service.is_unprotected()) {
@@ -157,11 +175,23 @@ impl<'a> Capacity<'a> {
                 capacity.retiring_operations.extend(record.status.operation_id);
             }
         }
-        capacity.candidates = (capacity.hosts.iter().enumerate())
-            .filter(|(_, host)| capacity.check_arrival(host, 0).is_ok())
+        capacity.rank_candidates();
+        capacity
+    }
+
+    /// Sets whether stalled first instances use up their hosts' budgets.
+    pub fn count_stalled_launches(&mut self, should_count: bool) {
+        self.counts_stalled_launches = should_count;
+        if self.hosts.iter().any(|host| host.stalled_launch_count > 0) {
+            self.rank_candidates();
+        }
+    }
+
+    fn rank_candidates(&mut self) {
+        self.candidates = (self.hosts.iter().enumerate())
+            .filter(|(_, host)| self.check_arrival(host, 0).is_ok())
             .map(|(index, host)| (host.rank(), index))
             .collect();
-        capacity
     }
 
     pub fn has_candidates(&self) -> bool {
@@ -208,7 +238,7 @@ impl<'a> Capacity<'a> {
 
     /// Returns the least loaded host with room for `service`, other than `source_host`. A host in
     /// `failed_hosts` is chosen only if no other has room, and an unreliable one only if no other
-    /// will have once the moves in flight are done.
+    /// will have once the moves in flight are done. One that expects a power-off comes last.
     pub fn select_target(
         &self,
         service: &ServiceRecord,
@@ -220,8 +250,14 @@ impl<'a> Capacity<'a> {
         let mut others = self.schedulable.iter().map(|&index| &self.hosts[index]).filter(is_other);
         let healthy = (others.clone())
             .find(|host| !host.is_unreliable && self.check_resources(host, state_bytes).is_ok());
+        let lasting = healthy.or_else(|| {
+            others
+                .clone()
+                .find(|it| !it.expects_power_off && self.check_resources(it, state_bytes).is_ok())
+        });
         let eligible = (self.candidates.iter().map(|&(_, index)| &self.hosts[index]))
             .filter(|host| !host.is_unreliable || healthy.is_none())
+            .filter(|host| !host.expects_power_off || lasting.is_none())
             .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok());
         let untried = eligible.clone().filter(|host| failed_hosts.iter().all(|it| it != host.name));
         let domain = source_host.and_then(|name| self.get_host(name).ok()?.failure_domain);
@@ -232,7 +268,7 @@ impl<'a> Capacity<'a> {
             untried.max_by_key(|host| host.last_start_version).map(|host| host.name)
         };
         target.or_else(|| self.select_by_domain(eligible, domain)).ok_or_else(|| {
-            let example = healthy.or_else(|| others.next());
+            let example = lasting.or_else(|| others.next());
             let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
             blocker.unwrap_or(Blocker::NoHost)
         })
@@ -270,7 +306,10 @@ impl<'a> Capacity<'a> {
                 pool,
                 is_live,
                 is_cordoned: host.is_cordoned,
+                is_stopping_instances: load.is_stopping_instances,
+                expects_power_off: load.expects_power_off,
                 is_unreliable: host.health.get_quarantine_reason(self.observation.now_ms).is_some()
+                    || load.expects_power_off
                     || self.observation.has_missed_heartbeats(name),
                 last_start_version: host.health.last_start_version,
                 weight: self.observation.get_host_weight(name),
@@ -279,6 +318,7 @@ impl<'a> Capacity<'a> {
                 instance_count: map.index.count_instances(name),
                 supports_replicas: load.release.is_some(),
                 incoming_count: 0,
+                stalled_launch_count: 0,
                 outgoing_count: 0,
                 transfer_bytes: 0,
                 available_memory_bytes: load.available_memory_bytes.unwrap_or(u64::MAX),
@@ -334,7 +374,9 @@ impl<'a> Capacity<'a> {
     fn check_arrival(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
         let max_moves = self.observation.config.max_moves_per_host.get();
         self.check_resources(host, state_bytes)?;
-        require(host.incoming_count < max_moves, Blocker::HostBudget(host.name))?;
+        let ignored_count =
+            if self.counts_stalled_launches { 0 } else { host.stalled_launch_count };
+        require(host.incoming_count - ignored_count < max_moves, Blocker::HostBudget(host.name))?;
         self.check_transfer(host, state_bytes)
     }
 
@@ -342,6 +384,7 @@ impl<'a> Capacity<'a> {
     fn check_resources(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
         require(!host.is_cordoned, Blocker::Cordon(host.name))?;
         self.check_address(host)?;
+        require(!host.is_stopping_instances, Blocker::Shutdown(host.name))?;
         require(host.free_instance_count > 0, Blocker::InstanceLimit(host.name))?;
         require(state_bytes <= host.available_memory_bytes, Blocker::Memory(host.name))
     }

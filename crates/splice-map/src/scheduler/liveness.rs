@@ -155,6 +155,10 @@ impl<'a> Observation<'a> {
         self.heartbeats.agents.get(name).map(|received| received.heartbeat)
     }
 
+    pub fn expects_power_off(&self, host: &str) -> bool {
+        self.get_host_load(host).is_some_and(|load| load.expects_power_off)
+    }
+
     /// A host that is marked silent needs a recent heartbeat. Any other is live until its timeout.
     pub fn is_host_live(&self, name: &str, host: &HostRecord) -> bool {
         let timeout_ms = self.config.node_timeout_ms;

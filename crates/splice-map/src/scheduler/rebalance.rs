@@ -98,6 +98,7 @@ impl<'a> Observation<'a> {
         let hosts = self.map.cluster.hosts.iter().filter(|(name, host)| {
             self.is_host_live(name, host)
                 && !host.is_cordoned
+                && !self.expects_power_off(name)
                 && host.health.get_quarantine_reason(self.now_ms).is_none()
         });
         hosts.map(|(name, _)| name.as_str()).collect()

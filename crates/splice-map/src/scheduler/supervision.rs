@@ -164,7 +164,12 @@ impl Observation<'_> {
         if self.has_elapsed(started_at_ms, timeout_ms) {
             return Some(format!("the instance on host {host} was not ready in {timeout_ms} ms"));
         }
-        let record = self.map.cluster.hosts.get(host).filter(|_| service.has_agent())?;
+        if !service.has_agent() {
+            let is_silent =
+                self.is_instance_silent_for(service.get_successor()?, self.config.node_timeout_ms);
+            return is_silent.then(|| format!("the instance on host {host} is silent"));
+        }
+        let record = self.map.cluster.hosts.get(host)?;
         // The map must know of the silence first, or it would blame the host for the failed start.
         (record.is_silent && !self.is_host_live(host, record))
             .then(|| format!("the agent of host {host} is silent"))

@@ -1,6 +1,8 @@
 //! One service's replicated record, and the transitions that involve no other service.
 
 mod adoption;
+mod departure;
+mod deployments;
 mod instance;
 mod move_protection;
 mod moves;
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{Directive, Instance, MovePhase, ServiceSpec};
 use splice_proto::{
-    id::{Epoch, Generation, InstanceId, MapVersion, ServiceId},
+    id::{Epoch, Generation, InstanceId, MapVersion, MoveId, ServiceId},
     route::Route,
 };
 
@@ -85,6 +87,9 @@ pub(crate) struct ServiceRecord {
     pub replication: Box<Replication>,
     #[serde(with = "As::<Since4>")]
     pub redirects: redirects::Redirects,
+    /// Since when the policy has been due to replace the holder's current address.
+    #[serde(with = "As::<Since4>")]
+    pub policy_due_at_ms: Option<u64>,
 }
 
 impl ServiceRecord {
@@ -115,6 +120,7 @@ impl ServiceRecord {
             definition_version: None,
             replication: Box::default(),
             redirects: Default::default(),
+            policy_due_at_ms: None,
         }
     }
 
@@ -177,13 +183,29 @@ impl ServiceRecord {
         self.moves.iter().find(|record| record.is_active())
     }
 
-    /// Returns the next queued move, if only its time and the budgets can delay it. A single move
-    /// precedes those of operations, which may be paced.
+    /// Returns the next queued move, if only its time and the budgets can delay it. A departure
+    /// comes first, and a single move precedes those of operations, which may be paced.
     pub fn get_admissible_move(&self) -> Option<&MoveRecord> {
-        let earliest = self
-            .iter_moves(MovePhase::Queued)
-            .min_by_key(|record| (record.status.operation_id.is_some(), record.queue_key()));
+        let earliest = self.iter_moves(MovePhase::Queued).min_by_key(|record| {
+            (record.departure.is_none(), record.status.operation_id.is_some(), record.queue_key())
+        });
         earliest.filter(|_| self.is_idle())
+    }
+
+    /// Iterates over the next queued move, and over those that may overtake it while it is blocked.
+    /// They keep the running revision, so their order does not matter.
+    pub fn iter_admissible_moves(&self) -> impl Iterator<Item = &MoveRecord> {
+        self.get_admissible_move().into_iter().flat_map(|next| {
+            let can_overtake =
+                |it: &&MoveRecord| it.goal == MoveGoal::KeepRunning && it.id() != next.id();
+            [next].into_iter().chain(self.iter_moves(MovePhase::Queued).filter(can_overtake))
+        })
+    }
+
+    /// Returns the move `move_id`, if only its time and the budgets can delay it.
+    pub fn find_admissible_move(&self, move_id: MoveId, cluster: &Cluster) -> Option<&MoveRecord> {
+        let max_count = if cluster.is_version_4() { usize::MAX } else { 1 };
+        self.iter_admissible_moves().take(max_count).find(|record| record.id() == move_id)
     }
 
     /// Returns whether the service has a holder that could start a move.
@@ -213,6 +235,8 @@ impl ServiceRecord {
         self.advance_replication(cluster);
         self.finish_settled_moves(cluster);
         self.advance_ownership(cluster);
+        self.record_planned_deployment(cluster);
+        self.stop_outdated_launch(cluster);
         self.prune_revisions();
         self.prune_redirects();
         let is_suspected =

@@ -11,8 +11,8 @@ use splice_proto::{
     route::{Grant, Placement},
 };
 
-use super::{Location, MoveGoal, ServiceRecord};
-use crate::{Since2, Stored, state::Cluster};
+use super::{Location, MoveGoal, ServiceRecord, departure::Departure};
+use crate::{Since2, Since4, Stored, state::Cluster};
 
 const DEFAULT_MAX_ATTEMPTS: u32 = 3;
 /// The delay before a retry is this, times the number of failed attempts.
@@ -41,6 +41,8 @@ pub(crate) struct MoveRecord {
     /// The digest of the program files that the agent of a target last reported.
     #[serde(with = "As::<Since2>")]
     pub reported_digest: Option<u64>,
+    #[serde(with = "As::<Since4>")]
+    pub departure: Option<Departure>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,6 +105,11 @@ impl MoveRecord {
         (self.due_at_ms, self.id())
     }
 
+    pub fn convert_to_readdress(&mut self, reason: String) {
+        (self.request.mode, self.status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
+        self.status.reason = Some(reason);
+    }
+
     pub fn target(&self) -> Option<Placement> {
         self.attempt.as_ref().map(|attempt| attempt.target)
     }
@@ -143,6 +150,7 @@ impl MoveRecord {
             is_cancelled: false,
             goal: schedule.goal,
             reported_digest: None,
+            departure: None,
         }
     }
 }
@@ -183,19 +191,6 @@ impl ServiceRecord {
         move_id
     }
 
-    /// Queues a move to a new process, unless one is already due, in flight or being retried.
-    pub fn ensure_move_requested(&mut self, cluster: &mut Cluster) {
-        let is_requested = self.moves.iter().any(|MoveRecord { status, due_at_ms, .. }| {
-            status.mode == MoveMode::Move
-                && status.outcome.is_none()
-                && (status.attempt_count > 0 || *due_at_ms <= cluster.time_ms)
-        });
-        if !is_requested {
-            let request = MoveRequest { service: self.spec.name.clone(), ..MoveRequest::default() };
-            self.enqueue_move(request, MoveSchedule::default(), cluster);
-        }
-    }
-
     /// Starts an attempt, unless `move_id` is not next in the queue or no address is free.
     pub fn admit_move(
         &mut self,
@@ -203,7 +198,7 @@ impl ServiceRecord {
         location: Location,
         cluster: &mut Cluster,
     ) -> Option<Placement> {
-        let record = self.get_admissible_move().filter(|next| next.id() == move_id)?;
+        let record = self.find_admissible_move(move_id, cluster)?;
         let (request, build) = (&record.request, self.plan_target_build(record));
         let source = self.route.holder?;
         let target = match request.mode {
@@ -307,6 +302,10 @@ impl ServiceRecord {
     /// Clears the pending grant, which its source will never release to.
     pub fn abort_grant(&mut self, epoch: Epoch, failure: AttemptFailure, cluster: &mut Cluster) {
         if self.route.pending.take_if(|grant| grant.target.epoch == epoch).is_some() {
+            // The holder's exit costs more than a long pause or an overridden veto.
+            if let Some(record) = self.find_move_by_epoch(epoch) {
+                record.request.force |= failure.is_retryable && record.is_terminating();
+            }
             self.end_attempt(epoch, failure, cluster);
         }
     }
@@ -395,6 +394,11 @@ impl ServiceRecord {
         Some(())
     }
 
+    /// Returns the queued moves that match `predicate`.
+    pub fn list_queued_moves(&self, predicate: impl Fn(&MoveRecord) -> bool) -> Vec<MoveId> {
+        self.iter_moves(MovePhase::Queued).filter(|it| predicate(it)).map(MoveRecord::id).collect()
+    }
+
     /// Cancels a queued move, which then counts neither for nor against its operation.
     pub fn skip_move(
         &mut self,
@@ -426,6 +430,9 @@ impl ServiceRecord {
                 .get_instance(source.instance_id)
                 .is_none_or(|instance| instance.get_address(source.epoch).is_none()),
             (None, Some(host)) => self.get_holder().is_some() && !self.is_running_on(host),
+            (None, None) if record.departure.is_some_and(|it| !self.is_holder(it.instance_id)) => {
+                true
+            }
             (None, None) => {
                 record.goal.get_revision_index() == Some(self.revisions.running.revision_index)
                     && self.is_idle()
@@ -460,20 +467,20 @@ impl ServiceRecord {
         let can_readdress = self.has_agent() && cluster.is_version_3();
         let record = self.get_move_mut(move_id)?;
         let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
-        // The policy exists to change addresses, which a service that refuses to move can still do.
+        let attempt_count = record.status.attempt_count;
+        let is_refused = !is_retryable && attempt.target_failure.is_none();
+        let has_attempts =
+            attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        // The policy exists to change addresses, which a service that cannot move can still do.
         let should_readdress = can_readdress
-            && !is_retryable
-            && attempt.target_failure.is_none()
+            && (is_refused || !has_attempts && cluster.is_version_4())
             && !record.is_cancelled
             && record.request.mode == MoveMode::Move
             && operation.is_some_and(|it| it.kind == OperationKind::PolicyRound);
         if should_readdress {
-            (record.request.mode, record.status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
+            record.convert_to_readdress(reason.clone());
         }
-        let attempt_count = record.status.attempt_count;
-        let should_retry = should_readdress
-            || (is_retryable || attempt.target_failure.is_some())
-                && attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        let should_retry = should_readdress || !is_refused && has_attempts;
         record.status.is_service_fault = is_service_fault && attempt.target_failure.is_none();
         record.status.reason = attempt.target_failure.or(Some(reason));
         record.status.phase = MovePhase::Queued;

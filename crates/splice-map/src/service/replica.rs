@@ -574,7 +574,7 @@ impl ServiceRecord {
         replication.failover_count = replication.failover_count.saturating_add(1);
         replication.add_failed_host(source_host);
         if is_evacuated {
-            self.ensure_move_requested(cluster);
+            self.ensure_move_requested(false, cluster);
         }
         Some(())
     }

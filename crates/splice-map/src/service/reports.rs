@@ -59,7 +59,7 @@ impl ServiceRecord {
             InstanceReport::Finished => self.handle_finished(instance_id, cluster),
             InstanceReport::MoveRequested => {
                 if self.is_holder(instance_id) {
-                    self.ensure_move_requested(cluster);
+                    self.ensure_move_requested(true, cluster);
                 }
             }
             InstanceReport::ReplicaSupport { refusal } => {

@@ -8,12 +8,13 @@ use splice_api::{OperationId, ServiceRevision, ServiceSpec};
 use splice_proto::id::{Epoch, MapVersion};
 
 use super::{MoveRecord, ServiceRecord};
-use crate::{FormatVersion, Since3, state::Cluster};
+use crate::{FormatVersion, Since3, Since4, state::Cluster};
 
 /// The digest of program files that no agent has reported.
 pub(super) const UNKNOWN_PROGRAM: u64 = 0;
 /// The number of deployments before the last one that a service can undo.
 const MAX_EARLIER_DEPLOYMENTS: usize = 9;
+const MAX_FAILED_REVISIONS: usize = 16;
 
 /// The part of a definition that only a new process can apply.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,9 @@ pub(crate) struct Revisions {
     /// A deployment of the latest revision has failed.
     #[serde(with = "As::<Since3>")]
     pub is_latest_failed: bool,
+    /// The digests of failed revisions that the definition had before, oldest first.
+    #[serde(with = "As::<Since4>")]
+    failed_digests: Vec<u32>,
 }
 
 /// A change of the running revision, which a rollback reverses.
@@ -92,6 +96,10 @@ impl Revision {
         }
     }
 
+    fn compute_digest(&self) -> u32 {
+        crc32fast::hash(&FormatVersion::V2.encode_value(self))
+    }
+
     /// Returns a value that is equal for services that get the same edit, whatever else differs.
     pub(super) fn compute_change_digest(&self, previous: &Self) -> u32 {
         let encode_additions = |new: &Self, old: &Self| {
@@ -132,7 +140,8 @@ impl Revisions {
     }
 
     pub fn record_deployment(&mut self, deployment: Deployment, cluster: &Cluster) {
-        let replaced = self.last_deployment.replace(deployment);
+        let replaced = (self.last_deployment.replace(deployment))
+            .filter(|it| it.version != deployment.version || !cluster.is_version_4());
         let earlier = &mut self.earlier_deployments;
         earlier.extend(replaced.filter(|_| cluster.is_version_3()));
         // Those after the one that led to `deployment.previous` have failed, or were undone.
@@ -189,13 +198,19 @@ impl ServiceRecord {
             return;
         }
         let revisions = &mut self.revisions;
-        revisions.is_latest_failed = false;
+        let (digests, next_digest) = (&mut revisions.failed_digests, next.compute_digest());
+        if revisions.is_latest_failed && cluster.is_version_4() {
+            digests.push(previous.compute_digest());
+        }
+        revisions.is_latest_failed = digests.extract_if(.., |it| *it == next_digest).count() > 0;
+        digests.drain(..digests.len().saturating_sub(MAX_FAILED_REVISIONS));
         revisions.others.insert(revisions.latest_index, previous);
         revisions.latest_index = revisions.insert_other(next);
         revisions.others.remove(&revisions.latest_index);
         let is_failing = self.holder_epoch == Epoch(0) || self.recovery.failure_count > 1;
         if self.route.holder.is_none() && (is_failing || self.is_deleted) {
             revisions.running.revision_index = revisions.latest_index;
+            revisions.is_latest_failed = false;
             self.trial.take_if(|_| cluster.is_version_3());
         }
     }

@@ -188,6 +188,11 @@ impl ServiceRecord {
         if let Some(move_id) = self.get_active_move().map(MoveRecord::id) {
             self.finish_move(move_id, MoveOutcome::Failed, Some(reason.clone()), cluster);
         }
+        // These moves were meant to save the state.
+        let is_rescue = |it: &MoveRecord| it.evacuated_host.is_some() || it.departure.is_some();
+        for move_id in self.list_queued_moves(|it| is_rescue(it) && cluster.is_version_4()) {
+            self.finish_move(move_id, MoveOutcome::Failed, Some(reason.clone()), cluster);
+        }
         self.end_generation();
         if self.recovery.has_unknown_instances {
             self.holder_epoch = self.last_epoch;

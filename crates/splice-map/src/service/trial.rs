@@ -91,7 +91,8 @@ impl ServiceRecord {
     /// Records that the source of the active move has released the service to `build`.
     pub(super) fn record_activation(&mut self, build: Build, cluster: &mut Cluster) -> Option<()> {
         let record = self.get_active_move()?;
-        let (operation_id, goal) = (record.status.operation_id, record.goal);
+        let (operation_id, goal, is_cancelled) =
+            (record.status.operation_id, record.goal, record.is_cancelled);
         let subjects = self.list_trial_subjects(record, build);
         let replaced = std::mem::replace(&mut self.revisions.running, build);
         let previous = self.get_open_trial().map_or(replaced, |trial| trial.previous);
@@ -100,6 +101,9 @@ impl ServiceRecord {
                 (operation_id.unwrap_or(cluster.version), build.revision_index);
             let deployment = Deployment { version, previous, revision_index };
             self.revisions.record_deployment(deployment, cluster);
+            if !is_cancelled {
+                self.skip_superseded_moves(cluster);
+            }
         }
         if goal == MoveGoal::Deploy(self.revisions.latest_index)
             && operation_id.is_some_and(|id| !cluster.is_halted(id))
@@ -162,13 +166,19 @@ impl ServiceRecord {
     }
 
     /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback,
-    /// or if the running build has failed.
+    /// or the watch of the deployment in which the running build has failed.
     pub(super) fn end_trial_by_takeover(&mut self, reason: &str, cluster: &mut Cluster) {
+        let is_watched = !cluster.is_version_4()
+            || self
+                .revisions
+                .last_deployment
+                .is_some_and(|it| cluster.has_halted_watch(it.version));
         if let Some(Trial { operation_id, previous, has_passed, .. }) = self.trial.as_deref()
             && (!has_passed
                 || operation_id
                     .is_some_and(|id| cluster.is_watching(id) || cluster.has_halted_watch(id))
-                || (self.revisions.is_latest_failed
+                || (is_watched
+                    && self.revisions.is_latest_failed
                     && self.revisions.get_pending_index().is_none()))
         {
             let previous = *previous;

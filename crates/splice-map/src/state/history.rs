@@ -39,6 +39,9 @@ pub(crate) struct History {
     /// The services that have ended by themselves, oldest first. A restore does not start them.
     #[serde(with = "As::<Since3>")]
     pub finished_service_ids: VecDeque<ServiceId>,
+    /// The deployments that replaced a program, or whose service was deleted.
+    #[serde(with = "As::<crate::Since4>")]
+    pub irreversible_deployments: std::collections::BTreeSet<splice_api::OperationId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,7 @@ const COMPLETED_MOVES_PER_LOSS: u32 = 50;
 /// The policy adds up this many rounds, because each may move only one service.
 const COUNTED_POLICY_ROUNDS: usize = 10;
 const MAX_FAILED_PROGRAMS: usize = 64;
+const MAX_IRREVERSIBLE_DEPLOYMENTS: usize = 64;
 
 /// The replicated state of a watched operation that its API document omits.
 #[derive(Default, Clone, Serialize, Deserialize)]
@@ -90,6 +91,14 @@ impl Cluster {
                 self.failed_programs.pop_first();
             }
             self.failed_programs.insert(digest);
+        }
+    }
+
+    /// Keeps an undo without selectors from taking an older deployment for the latest one.
+    pub fn record_irreversible_deployment(&mut self, version: Option<OperationId>) {
+        self.history.irreversible_deployments.extend(version.filter(|_| self.is_version_4()));
+        if self.history.irreversible_deployments.len() > MAX_IRREVERSIBLE_DEPLOYMENTS {
+            self.history.irreversible_deployments.pop_first();
         }
     }
 

@@ -249,7 +249,7 @@ fn evacuation_waits_for_a_service_that_is_leaving_without_moving_it_again() {
 }
 
 #[test]
-fn policy_moves_each_service_once_a_round_at_varying_times() {
+fn policy_moves_each_service_once_a_round_at_its_own_offset() {
     let mut fleet = create_fleet(10, SchedulerConfig::default());
     let policy = ReshufflePolicy { interval_ms: 10_000, ..ReshufflePolicy::default() };
     let update = PolicyUpdate { policy: Some(policy), expected_version: None };
@@ -265,8 +265,9 @@ fn policy_moves_each_service_once_a_round_at_varying_times() {
         let mut moves = fleet.map.list_moves(&query);
         moves.sort_by_key(|status| status.admitted_at_ms);
         assert!(moves[9].admitted_at_ms.unwrap() - moves[0].admitted_at_ms.unwrap() > 3_000);
-        assert!(orders.insert(moves.into_iter().map(|status| status.service).collect::<Vec<_>>()));
+        orders.insert(moves.into_iter().map(|status| status.service).collect::<Vec<_>>());
     }
+    assert_eq!(orders.len(), 1);
     fleet.apply(Command::SetPolicy(PolicyUpdate::default())).unwrap();
     assert_eq!(fleet.get_status().queued_move_count, 0);
 }

@@ -8,7 +8,7 @@ use splice_map::Command;
 use crate::{fleet::*, revisions::*, rollouts::*};
 
 #[test]
-fn only_a_rollout_or_a_new_update_deploys_a_failed_revision() {
+fn only_a_rollout_deploys_a_failed_revision() {
     for deployment in [build_rollout(), build_reshuffle()] {
         let mut fleet = Fleet::with_programs(5, None);
         fleet.set_command(0..4, "bad");
@@ -25,9 +25,11 @@ fn only_a_rollout_or_a_new_update_deploys_a_failed_revision() {
         assert_eq!(fleet.run_operation(build_rollout(), |_| false).total_count, 1);
         assert_eq!(fleet.count_holders("bad"), 0);
 
-        fleet.set_command(0..1, "bad");
+        fleet.set_command(1..2, "other");
+        fleet.set_command(0..2, "bad");
         fleet.run_move(build_move("s0"));
-        assert_eq!(fleet.count_holders("bad"), 1);
+        fleet.run_move(build_move("s1"));
+        assert_eq!(fleet.count_holders("bad"), 0);
         assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
         assert_eq!(fleet.count_holders("bad"), 4);
     }
@@ -41,7 +43,10 @@ fn only_a_rollout_deploys_a_failed_program() {
         assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
     }
     let survivor = fleet.list_holders(|it| !is_replaced(it)).remove(0).service_name;
-    assert_contains(fleet.run_move(build_move(&survivor)).reason, "has failed a trial");
+    for force in [false, true] {
+        let request = MoveRequest { force, ..build_move(&survivor) };
+        assert_contains(fleet.run_move(request).reason, "has failed a trial");
+    }
     assert_eq!((fleet.count_takeovers(), fleet.list_holders(is_replaced).len()), (1, 1));
     assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
     assert_eq!(fleet.list_holders(is_replaced).len(), 5);

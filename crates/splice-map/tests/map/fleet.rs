@@ -302,7 +302,7 @@ impl Fleet {
         instances
     }
 
-    fn step_instance(&mut self, host: &str, instance: &AgentInstance) {
+    pub fn step_instance(&mut self, host: &str, instance: &AgentInstance) {
         let instance_id = instance.instance_id;
         if let Some(report) = get_agent_report(instance) {
             return self.report_as_agent(host, report);

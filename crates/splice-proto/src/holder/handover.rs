@@ -14,6 +14,17 @@ use crate::{
 /// The least freeze timeout of a forced move once an attempt has timed out. The first attempt keeps
 /// the configured one, so that a lost target stalls clients no longer than in any other move.
 pub const FORCED_RETRY_FREEZE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The freeze timeout of an attempt that may be the last one before the holder exits.
+const FINAL_ATTEMPT_FREEZE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a holder that must exit soon can expect after an aborted attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Termination {
+    /// An agent starts another target at once, and control forces that attempt.
+    WithRetries,
+    /// An orchestrator may not replace the target in time.
+    WithoutRetries,
+}
 
 /// A granted move or readdress that the source has neither released nor aborted.
 #[derive(Debug)]
@@ -27,6 +38,8 @@ pub(super) struct Handover {
     pub unanswered: Vec<LinkId>,
     /// The gateway whose veto `force` has overridden.
     overridden_gateway: Option<String>,
+    /// Some gateway has reached the target.
+    is_target_reached: bool,
 }
 
 /// How far the source of a move or readdress is. Service code, the SDK and the sidecar all follow it.
@@ -193,10 +206,25 @@ impl<T> Holder<T> {
         }
     }
 
+    /// Makes an attempt that may be the last one override vetoes and pause for longer, because the
+    /// exit of the holder would cost every client.
+    pub fn start_termination(&mut self, termination: Termination) {
+        self.termination = Some(termination);
+    }
+
+    fn is_final_attempt(&self, grant: &Grant) -> bool {
+        self.termination.is_some_and(|it| grant.force || it == Termination::WithoutRetries)
+    }
+
     pub(super) fn handle_prepared(&mut self, id: LinkId, epoch: Epoch, is_reachable: bool) {
         let gateway_name = self.links[&id].gateway_name.clone();
+        let is_final = self.handover().is_some_and(|it| self.is_final_attempt(&it.grant));
         let Some(handover) = self.find_handover(epoch) else { return };
+        handover.is_target_reached |= is_reachable;
+        let may_be_reachable =
+            handover.is_target_reached || handover.unanswered.iter().any(|other| *other != id);
         let is_accepted = is_reachable
+            || is_final && (handover.grant.force || may_be_reachable)
             || handover.grant.force
                 && *handover.overridden_gateway.get_or_insert(gateway_name.clone()) == gateway_name;
         if is_accepted {
@@ -255,6 +283,9 @@ impl<T> Holder<T> {
         }
         self.last_grant_epoch = grant.target.epoch;
         let mut freeze_timeout = self.settings.freeze_timeout;
+        if self.is_final_attempt(&grant) {
+            freeze_timeout = freeze_timeout.max(FINAL_ATTEMPT_FREEZE_TIMEOUT);
+        }
         if grant.force && self.timed_out_move == Some(grant.move_id) {
             freeze_timeout = freeze_timeout.max(FORCED_RETRY_FREEZE_TIMEOUT);
         }
@@ -266,6 +297,7 @@ impl<T> Holder<T> {
             sent_logs: SentLogs::default(),
             unanswered: Vec::new(),
             overridden_gateway: None,
+            is_target_reached: false,
         })));
         if self.is_readdress(&grant) {
             self.actions.push_back(Action::Bind(grant.target));

@@ -18,7 +18,7 @@ use std::{
 
 pub use action::{Action, ExitReason, MoveFailure};
 use handover::Handover;
-pub use handover::{FORCED_RETRY_FREEZE_TIMEOUT, HandoverStep};
+pub use handover::{FORCED_RETRY_FREEZE_TIMEOUT, HandoverStep, Termination};
 use redirects::OldPlacement;
 pub use replica::TunnelCopies;
 use replica::{HeaderVersion, Promotion};
@@ -53,6 +53,7 @@ pub struct Holder<T> {
     last_grant_epoch: Epoch,
     /// The latest move of which an attempt has reached its freeze timeout.
     timed_out_move: Option<MoveId>,
+    termination: Option<Termination>,
     /// Placements that were released and still redirect gateways.
     old_placements: Vec<OldPlacement>,
     min_extension_epoch: Option<Epoch>,
@@ -164,6 +165,7 @@ impl<T> Holder<T> {
             placement,
             phase: if is_move_target { Phase::Empty } else { Phase::Staged },
             timed_out_move: None,
+            termination: None,
             last_grant_epoch: placement.epoch,
             old_placements: Vec::new(),
             min_extension_epoch: None,

@@ -131,6 +131,11 @@ impl<V: Ord> ListenTable<V> {
         collect_values(entries, |other| url.conflicts_with(other))
     }
 
+    /// Returns whether any entry has the port of `url`, on an overlapping IP address.
+    pub fn is_address_used(&self, url: &ListenUrl) -> bool {
+        self.list_overlapping_addresses(url).next().is_some()
+    }
+
     /// Returns the values of the entries that `url` [`ListenUrl::shadows`].
     pub fn list_shadowed(&self, url: &ListenUrl) -> BTreeSet<&V> {
         let (mut entries, key) = (Vec::new(), url.get_name_key());

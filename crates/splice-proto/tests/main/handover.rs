@@ -329,3 +329,18 @@ fn later_grant_replaces_the_target_of_a_move_whose_abort_the_gateway_missed() {
         assert_eq!(fixture.at_service.bytes[&stream], b"request");
     }
 }
+
+#[test]
+fn final_attempt_of_a_terminating_holder_may_pause_for_longer() {
+    use splice_proto::holder::Termination;
+    for (termination, timeout_s) in
+        [(Termination::WithRetries, 1), (Termination::WithoutRetries, 10)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.instances[0].start_termination(termination);
+        fixture.grant_move(0);
+        fixture.stage_target(0);
+        fixture.advance_time(Duration::from_secs(20));
+        assert_aborted(&fixture, MoveFailure::FreezeTimeout(Duration::from_secs(timeout_s)));
+    }
+}

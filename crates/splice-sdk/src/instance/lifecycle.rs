@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use splice_api::{Directive, InstanceReport, InstanceView};
-use splice_proto::{frame::AbortReason, id::MapVersion};
+use splice_proto::{frame::AbortReason, holder::Termination, id::MapVersion};
 
 use super::{Driver, Instance, Links, Socket};
 use crate::{Error, Result, Service, StopReason, transfer::target::Target};
@@ -77,7 +77,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
     }
 
     /// Asks for a move, and stops once that is done or has timed out. A second call ends the wait.
-    pub fn handle_sigterm(&mut self, driver: &mut impl Driver) {
+    pub fn handle_sigterm(&mut self, termination: Termination, driver: &mut impl Driver) {
+        self.context.holder.start_termination(termination);
         let (now, options) = (self.context.now, &self.context.options);
         let can_move = options.move_refusal.is_none()
             && !self.is_replica()

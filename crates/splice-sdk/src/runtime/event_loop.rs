@@ -10,7 +10,7 @@ use mio::{Events, Interest, Poll, event::Event, net::TcpStream};
 use splice_api::{InstanceHeartbeat, InstanceReport};
 use splice_identity::Identity;
 use splice_io::{Pacer, Stream, socket::configure_link};
-use splice_proto::{id::Incarnation, route::Placement};
+use splice_proto::{holder::Termination, id::Incarnation, route::Placement};
 
 use super::{
     RunError, Runtime,
@@ -35,6 +35,7 @@ struct EventLoop {
     finish_file: Option<PathBuf>,
     standby_file: Option<PathBuf>,
     probes: Option<Probes>,
+    termination: Termination,
 }
 
 pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Result<(), RunError> {
@@ -58,6 +59,8 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     instance.context.clock = Some(Instant::now);
     instance.context.registry = Some(poll.registry().try_clone()?);
 
+    let termination =
+        if startup.has_agent { Termination::WithRetries } else { Termination::WithoutRetries };
     let mut event_loop = EventLoop {
         poll,
         control,
@@ -65,6 +68,7 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
         finish_file: startup.finish_file,
         standby_file,
         probes: None,
+        termination,
     };
     let outcome = match startup.is_terminated {
         true => Ok(StopReason::Terminated),
@@ -111,7 +115,7 @@ impl EventLoop {
             {
                 match event {
                     ControlEvent::View(view) => instance.handle_view(&view, self),
-                    ControlEvent::Terminate => instance.handle_sigterm(self),
+                    ControlEvent::Terminate => instance.handle_sigterm(self.termination, self),
                 }
             }
             if let Some(reason) = instance.exit_reason() {

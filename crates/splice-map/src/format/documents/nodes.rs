@@ -130,6 +130,10 @@ define_layouts! {
         has_data_directory_failed: bool,
         #[serde(with = "As::<Since3>")]
         release: Option<Release>,
+        #[serde(with = "As::<crate::Since4>")]
+        is_stopping_instances: bool,
+        #[serde(with = "As::<crate::Since4>")]
+        expects_power_off: bool,
     }
 
     struct GatewayHeartbeat {

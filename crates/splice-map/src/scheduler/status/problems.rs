@@ -11,13 +11,20 @@ use splice_api::{
     Status, strip_process_output,
 };
 
-use crate::{RouteMap, query::describe_unprotected_reason, scheduler::Observation};
+use crate::{
+    RouteMap,
+    query::{describe_queue_wait, describe_unprotected_reason},
+    scheduler::Observation,
+};
 
 const MAX_PROBLEMS_PER_KIND: usize = 100;
 /// A halted operation is listed for this time, unless a later one of its kind succeeds.
 const HALT_LISTING_MS: u64 = 3_600_000;
 /// A rebuild after a move or a failover takes less than this, and is no problem.
 const UNPROTECTED_LISTING_MS: u64 = 3_000;
+/// The policy is late with a service after this time, or after the longer one if it is moving.
+const POLICY_DELAY_LISTING_MS: u64 = 6_000;
+const ACTIVE_POLICY_DELAY_LISTING_MS: u64 = 60_000;
 
 /// Returns the number of live voters beyond a majority.
 pub(super) fn compute_quorum_margin(members: &[Member]) -> u32 {
@@ -36,6 +43,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     list.check_services(status, map);
     list.check_replicas(observation);
     list.check_move_blockers(observation);
+    list.check_policy(map, now_ms);
     list.check_crash_loops(map, now_ms);
     list.check_operations(map, now_ms);
     list.into_problems()
@@ -253,6 +261,26 @@ impl ProblemList {
             {
                 let name = &service.spec.name;
                 let message = format!("service {name} moves only with --force: {cause}");
+                self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
+            }
+        }
+    }
+
+    fn check_policy(&mut self, map: &RouteMap, now_ms: u64) {
+        for service in map.services.values().filter(|it| !it.is_unavailable()) {
+            let delay_ms = service.policy_due_at_ms.map_or(0, |it| now_ms.saturating_sub(it));
+            let max_delay_ms = match service.get_active_move() {
+                Some(_) => ACTIVE_POLICY_DELAY_LISTING_MS,
+                None => POLICY_DELAY_LISTING_MS,
+            };
+            if delay_ms > max_delay_ms {
+                let blocker = service.moves.iter().find_map(|it| it.status.waiting_for.clone());
+                let blocker = blocker.unwrap_or_else(|| describe_queue_wait(service));
+                let name = &service.spec.name;
+                let message = format!(
+                    "the reshuffle policy has not changed the address of service {name}, which \
+                     waits for {blocker}"
+                );
                 self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
             }
         }

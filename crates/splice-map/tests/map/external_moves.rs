@@ -1,0 +1,71 @@
+//! The admission of moves whose targets an orchestrator starts.
+
+use splice_api::*;
+use splice_map::{Command, Reply, SchedulerConfig};
+use splice_proto::id::InstanceId;
+
+use crate::fleet::*;
+
+fn join_service(fleet: &mut Fleet, index: u8) -> Result<InstanceId, ErrorCode> {
+    let (private_address, host) = (([10, 9, 0, index], 7000).into(), "pod".to_owned());
+    match fleet.apply(Command::Join {
+        token_hash: [index; 32],
+        private_address,
+        host,
+        replace_holder: false,
+    }) {
+        Ok(Reply::Launch(launch)) => Ok(launch.placement.instance_id),
+        reply => Err(reply.unwrap_err().code),
+    }
+}
+
+/// Creates the service `s{index}`, and returns its holder.
+fn start_service(fleet: &mut Fleet, index: u8) -> InstanceId {
+    let (service, url) = (format!("s{index}"), format!("tcp://0.0.0.0:{index}"));
+    let spec = ServiceSpec { command: Vec::new(), ..build_spec(&service, &url) };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    fleet
+        .apply(Command::AddJoinToken { service, token_hash: [index; 32], lifetime_ms: None })
+        .unwrap();
+    let holder = join_service(fleet, index).unwrap();
+    fleet.report(holder, InstanceReport::Ready { pid: 1 });
+    holder
+}
+
+fn tick_with_heartbeats(fleet: &mut Fleet, instance_id: InstanceId, duration_ms: u64) {
+    for _ in 0..duration_ms / TICK_MS {
+        fleet.scheduler.record_instance_heartbeat(instance_id, Default::default(), fleet.now_ms);
+        fleet.tick();
+    }
+}
+
+#[test]
+fn silent_target_makes_room_for_another_standby() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    let holder = start_service(&mut fleet, 1);
+    fleet.report(holder, InstanceReport::MoveRequested);
+    join_service(&mut fleet, 1).unwrap();
+    tick_with_heartbeats(&mut fleet, holder, 4_000);
+    join_service(&mut fleet, 1).unwrap();
+}
+
+#[test]
+fn policy_without_a_standby_is_a_problem() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    let holder = start_service(&mut fleet, 1);
+    fleet.set_policy(100_000);
+    tick_with_heartbeats(&mut fleet, holder, 170_000);
+    assert_eq!(fleet.list_problem_subjects(ProblemKind::MovesBlocked), ["s1"]);
+}
+
+#[test]
+fn join_respects_the_concurrency_of_its_operation() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    let [_, holder] = [1, 2].map(|index| start_service(&mut fleet, index));
+    let request = ReshuffleRequest { max_concurrent_moves: Some(1), ..Default::default() };
+    fleet.start_operation(Command::Reshuffle(request));
+    join_service(&mut fleet, 1).unwrap();
+    assert_eq!(join_service(&mut fleet, 2), Err(ErrorCode::NoVacancy));
+    fleet.report(holder, InstanceReport::MoveRequested);
+    join_service(&mut fleet, 2).unwrap();
+}

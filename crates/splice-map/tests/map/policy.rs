@@ -1,0 +1,92 @@
+//! The reshuffle policy changes every address in every interval, or says why not.
+
+use splice_api::*;
+use splice_map::{Command, SchedulerConfig};
+
+use crate::fleet::*;
+
+/// Returns the longest time for which any service has kept an address.
+fn measure_address_lifetime_ms(
+    fleet: &mut Fleet,
+    duration_ms: u64,
+    step: impl Fn(&mut Fleet),
+) -> u64 {
+    let mut first_times_ms = std::collections::BTreeMap::new();
+    let mut max_lifetime_ms = 0;
+    for _ in 0..duration_ms / TICK_MS {
+        step(fleet);
+        for Service { name, epoch, .. } in fleet.map.list_services() {
+            let first_time_ms = *first_times_ms.entry((name, epoch)).or_insert(fleet.now_ms);
+            max_lifetime_ms = max_lifetime_ms.max(fleet.now_ms - first_time_ms);
+        }
+    }
+    max_lifetime_ms
+}
+
+#[test]
+fn no_address_outlasts_the_interval() {
+    let mut fleet = Fleet::with_programs(60, None);
+    fleet.set_policy(2_020);
+    let lifetime_ms = measure_address_lifetime_ms(&mut fleet, 30_000, Fleet::step);
+    assert!((1_900..2_400).contains(&lifetime_ms), "{lifetime_ms}");
+    assert_eq!(fleet.get_status().problems, []);
+}
+
+#[test]
+fn service_without_a_target_host_is_readdressed() {
+    for cause in ["cordoned", "silent", "full"] {
+        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+        fleet.create_services(1, Some("h0"));
+        let name = "h1".to_owned();
+        match cause {
+            "cordoned" => {
+                drop(fleet.apply(Command::CordonHost { name, is_cordoned: true }).unwrap())
+            }
+            "silent" => fleet.silence_nodes(&["h1"]),
+            _ => {
+                let registration = HostRegistration {
+                    max_instances: Some(0),
+                    ..build_registration("10.1.0.0/16:7000")
+                };
+                fleet.apply(Command::RegisterHost { name, registration }).unwrap();
+            }
+        }
+        fleet.run_for(4_000);
+        fleet.set_policy(2_000);
+        assert!(measure_address_lifetime_ms(&mut fleet, 10_000, Fleet::step) < 3_000, "{cause}");
+    }
+}
+
+#[test]
+fn service_whose_attempts_all_fail_is_readdressed() {
+    let mut fleet = Fleet::with_service();
+    let source = fleet.get_holder("s0").instance_id;
+    fleet.set_policy(4_000);
+    let lifetime_ms = measure_address_lifetime_ms(&mut fleet, 20_000, |fleet| {
+        fleet.tick();
+        if let Some(target) = fleet.get_service("s0").target.filter(|it| it.instance_id != source) {
+            fleet.report(target.instance_id, InstanceReport::Ready { pid: 1 });
+            let grant = fleet.get_instance_view(source).route.unwrap().pending.unwrap();
+            fleet.report(source, build_abort(&grant, true));
+        }
+        fleet.step_instances();
+    });
+    assert!(lifetime_ms < 5_500, "{lifetime_ms}");
+}
+
+#[test]
+fn service_that_keeps_its_address_is_a_problem() {
+    let mut fleet = Fleet::with_hosts(1, SchedulerConfig::default());
+    fleet.create_services(1, None);
+    let holder = fleet.get_holder("s0").instance_id;
+    fleet.silence_nodes(&["h0"]);
+    fleet.set_policy(2_000);
+    for _ in 0..300 {
+        fleet.scheduler.record_instance_heartbeat(holder, Default::default(), fleet.now_ms);
+        fleet.step();
+    }
+    assert_eq!(fleet.list_problem_subjects(ProblemKind::MovesBlocked), ["s0"]);
+    fleet.silence_nodes(&[]);
+    fleet.run_for(1_000);
+    assert!(fleet.list_problem_subjects(ProblemKind::MovesBlocked).is_empty());
+}
