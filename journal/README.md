@@ -155,3 +155,230 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Which packages the test build optimizes](test-build.md)
 - [Finding intermittent test failures](intermittent-failures.md)
 - [Two test failures that the clients caused](test-client-races.md)
+
+## Bugs
+
+- [Requests whose clients had left refused moves](bug-abandoned-requests-refuse-moves.md)
+- [An agent without its data overlooked a live holder](bug-agent-overlooks-holder.md)
+- [`asgi.call_later` ran its function on copies of the objects](bug-asgi-call-later-runs-on-copy.md)
+- [An ASGI response with a relayed `Transfer-Encoding: chunked` header became status 500](bug-asgi-chunked-header.md)
+- [An object of an unchanged module table became a copy if a connection's state held it](bug-asgi-connection-state-forks-object.md)
+- [An ASGI move lost delayed callbacks of built-in methods, and any task beside a `handle_activate` hook](bug-asgi-delayed-work-lost.md)
+- [A failing ASGI shutdown after a move ran the endpoints' `finally` blocks](bug-asgi-failed-shutdown-unwinds.md)
+- [A forced ASGI move reverted a variable while its clients stayed connected](bug-asgi-forced-move-hides-lost-variable.md)
+- [An ASGI move lost late changes of a large table, and counts that were only logged](bug-asgi-large-table-changes-lost.md)
+- [A library's task called an ASGI application outside the holder](bug-asgi-library-task-not-gated.md)
+- [The tasks of an ASGI lifespan ran outside the holder during a slow startup or shutdown](bug-asgi-lifespan-task-outside-holder.md)
+- [An ASGI move lost four kinds of local variable without a refusal](bug-asgi-local-variables-lost.md)
+- [A repeated ASGI long poll missed a Redis message of the pause](bug-asgi-long-poll-misses-message.md)
+- [An ASGI move overwrote a constant table that shared objects with a changed list](bug-asgi-merge-overwrites-constant.md)
+- [An ASGI move lost a random constant, cached results, a `SimpleQueue` and a large `bytearray`](bug-asgi-module-state-lost.md)
+- [Seven kinds of ASGI module variable reverted in a move](bug-asgi-module-variables-revert.md)
+- [One deeply nested JSON message made an ASGI service unmovable](bug-asgi-nested-json.md)
+- [An ASGI move lost a delayed task that another task had created](bug-asgi-nested-task-lost.md)
+- [An ASGI move lost the job of a worker that sent nothing itself](bug-asgi-queue-worker-loses-jobs.md)
+- [An ASGI restart that waited for a lifespan task stalled a move for 10 s, and then closed its client](bug-asgi-restart-waits-for-lifespan-task.md)
+- [An ASGI rollout replaced the new revision's lazily loaded file by the old one's](bug-asgi-rollout-keeps-old-configuration.md)
+- [An ASGI rollout gave clients each other's local variables](bug-asgi-rollout-swaps-client-ids.md)
+- [An ASGI move skipped the rest of an endpoint's slow start](bug-asgi-slow-start-skipped.md)
+- [A send-only ASGI endpoint made a move drop the variables that its cleanup named](bug-asgi-spectator-resets-variables.md)
+- [A reference to an ASGI application's `state` object became a copy in a move](bug-asgi-state-back-reference.md)
+- [The declared state of an ASGI application lost slots, private attributes and deletions](bug-asgi-state-loses-attributes.md)
+- [An ASGI endpoint that looped on `asyncio.wait` lost the message that it was handling](bug-asgi-wait-loop-loses-message.md)
+- [An ASGI writer task lost the messages that it had taken](bug-asgi-writer-task-loses-messages.md)
+- [A background task's change never reached the replica of a service behind the sidecar](bug-background-change-not-checkpointed.md)
+- [The benchmark excused resets that Splice must not cause](bug-benchmark-excuses-resets.md)
+- [A burst of small broadcasts reset healthy readers](bug-broadcast-burst.md)
+- [Each checkpoint renewed the input quota of a stream behind a slow handler](bug-checkpoints-renew-input-quota.md)
+- [A browser's HTTP/2 request reached the service of another name](bug-coalesced-http2-request.md)
+- [Refused requests filled the memory and disk of the control nodes](bug-control-log-size.md)
+- [One flipped bit made a control node forget its last acknowledged write](bug-corrupt-log-rollback.md)
+- [Any later crash reverted a survivor of a halted deployment](bug-crash-reverts-survivor.md)
+- [A dead target kept a healthy standby out](bug-dead-target-blocks-standby.md)
+- [A name server with delayed control traffic denied a new service](bug-delayed-name-server.md)
+- [A deposed holder handled another service's request](bug-deposed-holder-unfenced.md)
+- [The name server closed all but 16 concurrent TCP connections](bug-dns-concurrent-tcp-queries.md)
+- [A service name with `--via--` resolved to another service's address](bug-dns-gateway-label-in-service-name.md)
+- [A drain ended if its gateway was stopped for long](bug-drain-ends-at-expiry.md)
+- [A new, empty control cluster reset every client before the restore could run](bug-empty-control-cluster.md)
+- [An evacuation counted lost services as moved](bug-evacuation-counts-lost-service.md)
+- [A forced evacuation deployed the pending revision](bug-evacuation-deploys-pending.md)
+- [A replica that was promoted during an evacuation stayed on the evacuated host](bug-evacuation-left-promoted-replica.md)
+- [Commands other than a rollout deployed a failed build again](bug-failed-build-without-rollout.md)
+- [A move that the service failed or refused in the pause ended the holder](bug-failed-freeze-kills-holder.md)
+- [A replica's failed restore destroyed a holder that was only paused](bug-failed-promotion.md)
+- [A failover reset HTTP requests that were a few seconds old](bug-failover-reset-young-upload.md)
+- [A finishing service had no replica, and lost its output without a quorum](bug-finish-was-not-replicated.md)
+- [After slow handlers, a replicated service withheld its output for four times their duration](bug-finished-handlers-delay-output.md)
+- [One flapping gateway kept the services of a dead host down](bug-flapping-gateway-blocked-takeover.md)
+- [SIGTERM lost the state of a Python or TypeScript holder whose work outlasted the pause](bug-forced-pause-outlasts-freeze-timeout.md)
+- [Idle clients took the descriptors of a `--forward` sidecar's links](bug-forward-descriptor-reserve.md)
+- [`--forward` gave remote clients the trust of loopback](bug-forward-loopback-trust.md)
+- [A forwarded server's reset overtook its complete response](bug-forward-reset-overtakes-response.md)
+- [A full log pipe stopped an agent, a sidecar or an example](bug-full-log-pipe-blocks.md)
+- [A full send buffer dropped the gateway's own response or `close_notify`](bug-full-send-buffer-drops-rejection.md)
+- [A close or reset dropped input that the gateway had already read](bug-gateway-dropped-read-input.md)
+- [A gateway that was cut off from control missed a promotion](bug-gateway-misses-promotion.md)
+- [A gateway that was cut off from control lost its clients if it missed a redirect of 2 s](bug-gateway-misses-redirect.md)
+- [A live gateway was expired or replaced while its holder could not answer control](bug-gateway-removed-without-holders-answer.md)
+- [A Go move lost what was in a channel between a handler and its goroutine](bug-go-channel-loses-messages.md)
+- [Other clients' close handlers withheld Go's `HandleConnectionClose`](bug-go-connection-close-starves.md)
+- [A Go service lost its last output at a finish, and ended on an error in `HandleAbort`](bug-go-finish-and-abort.md)
+- [A forced Go move crashed the holder if a handler was writing to a map](bug-go-forced-move-crashes-holder.md)
+- [A forced Go move interrupted handlers that were about to finish](bug-go-forced-move-interrupts-young-handlers.md)
+- [A Go move lost a departed client's goroutine, or one that began in the drain](bug-go-goroutine-is-lost.md)
+- [A hold hid a Go server's socket feed](bug-go-hold-hides-feed.md)
+- [A Go hub that `HandleActivate` starts cost every client in a move](bug-go-hub-resets-clients.md)
+- [One client's incomplete requests cost a Go server its state at SIGTERM](bug-go-incomplete-requests-block-moves.md)
+- [A Go service handled the input of clients that it had closed or refused](bug-go-input-after-close.md)
+- [A Go move dropped the fields beside an embedded `time.Time`](bug-go-marshaler-drops-fields.md)
+- [An oversized request left a Go handler blocked in `Read`](bug-go-oversized-request-leaks-handler.md)
+- [A Go long poll lost its message in a move, and later handlers overtook it](bug-go-restartable-wait.md)
+- [A Go move replaced a time's zone by its offset](bug-go-time-loses-zone.md)
+- [A Go move silently reverted map values, late changes and variables named like caches](bug-go-variables-are-lost.md)
+- [Go's `Write` succeeded for ever after a client's `STOP_SENDING`](bug-go-write-after-stop-sending.md)
+- [One client's download stalled all of a Go server's clients for 5 s in a move](bug-go-write-stalls-activation.md)
+- [A pause of 1 s cut the response of a half-closed client](bug-half-close-cuts-response.md)
+- [One source's unfinished handshakes closed established HTTP connections](bug-handshake-flood-closes-http.md)
+- [A holder that was cut off from control waited for a replica that control had dropped](bug-holder-misses-replica-drop.md)
+- [A stale gateway gave a new owner's client to the old owner if `Host` differed from the TLS server name](bug-host-header-bypasses-fence.md)
+- [A hung service stalled another service's request for 10 s](bug-hung-service-stalls-pooled-connection.md)
+- [Other services' hung starts cost a terminating holder its state](bug-hung-starts-block-moves.md)
+- [The idle timeout truncated a finished response for a slow reader](bug-idle-timeout-truncates-response.md)
+- [A deletion ignored the condition in its body](bug-ignored-request-body.md)
+- [Incomplete messages of clients kept a service from moving](bug-incomplete-messages-blocked-moves.md)
+- [Services without agents ignored `--concurrency`](bug-join-ignores-concurrency.md)
+- [A control node that had missed a revocation served the revoked key](bug-lagging-node-revoked-key.md)
+- [An inventory above 8 MiB blocked an adoption](bug-large-inventory.md)
+- [A link outage of 40 s reset a partly delivered HTTP request](bug-link-outage-resets-request.md)
+- [The death of a log relay destroyed its service](bug-log-relay-death.md)
+- [A log's rotation lost lines](bug-log-rotation-loses-lines.md)
+- [An accepted removal of a control node destroyed the quorum](bug-member-removal-quorum.md)
+- [A gateway that missed the announcements of a reused address stalled for 15 s more](bug-missed-address-announcement.md)
+- [A mount whose path is not UTF-8 kept an agent from starting instances](bug-mount-path-blocks-starts.md)
+- [One host's death around a move destroyed a replicated service](bug-move-drops-replica.md)
+- [Frequent moves deferred the close of a failed, paused stream for good](bug-moves-deferred-close-of-paused-stream.md)
+- [Every client of a Node service ran with the last user's `AsyncLocalStorage` store](bug-node-async-store-leaks.md)
+- [Close listeners got other events than on the stock frameworks](bug-node-close-events-differ.md)
+- [The TypeScript library handled the input of clients that the service had closed](bug-node-closed-input-is-handled.md)
+- [One faulty Socket.IO client blocked every unforced move](bug-node-closed-session-blocks-moves.md)
+- [A move silently changed several kinds of declared value](bug-node-declared-values-change.md)
+- [One slow handler stalled all new requests in a move of a TypeScript service](bug-node-drain-stalls-requests.md)
+- [Timers and `once` listeners that had ended ran again on the target](bug-node-ended-timers-run-again.md)
+- [A Node service that exited after `finishService` lost its output](bug-node-exit-loses-output.md)
+- [A forced move closed clients whose handlers blocked nothing, and an error in `handleAbort` ended the holder](bug-node-forced-move-interrupts-young-handlers.md)
+- [SIGTERM lost messages of a declared subscription](bug-node-forced-move-loses-messages.md)
+- [A forced move rolled shared state back for clients that stayed connected](bug-node-forced-move-rolls-back-shared-state.md)
+- [A change of `socket.handshake` during a move rolled back](bug-node-handshake-rolls-back.md)
+- [Several parts of `node:http` and `ws` differed from the stock server](bug-node-http-differs-from-stock.md)
+- [A timeout from a chained game loop was lost in a move](bug-node-loop-timeout-is-lost.md)
+- [An unforced move ignored the cause that `findMoveBlocker` returned](bug-node-move-ignores-blocker.md)
+- [A move removed the password check of a Socket.IO namespace](bug-node-namespace-loses-middleware.md)
+- [A listener of `new_namespace` reset the restored state](bug-node-new-namespace-resets-state.md)
+- [One request with a UTF-8 header or path ended a Node service](bug-node-non-ascii-header-ends-service.md)
+- [One message with the key `__proto__` made a Node service unmovable](bug-node-proto-key-blocks-moves.md)
+- [A removed channel returned after a move](bug-node-removed-channel-returns.md)
+- [A move returned a connection to its login listener or login loop](bug-node-replaced-listener-reverts.md)
+- [Changes to Fastify's request and to private fields of a request's objects were lost](bug-node-request-state-is-lost.md)
+- [A Node response hung after its first `drain`](bug-node-response-hangs-after-drain.md)
+- [A restartable wait outlived its request, and let later handlers overtake it](bug-node-restartable-wait-races.md)
+- [A rollout removed the permission check of connected Socket.IO clients](bug-node-rollout-drops-packet-middleware.md)
+- [A standby handled every message since its start again](bug-node-standby-replays-messages.md)
+- [An adapter stopped without waiting for its listeners](bug-node-stop-does-not-await-listeners.md)
+- [Bytes vanished from the middle of a `createWebSocketStream`](bug-node-stream-drops-buffered-input.md)
+- [The TypeScript test kit passed a `markDirty` that precedes an await and the change](bug-node-test-kit-misses-early-mark.md)
+- [`ServiceTester.startProgram` passed a program with an empty snapshot](bug-node-test-kit-skips-comparison.md)
+- [The target gave timers the deadlines of other timers](bug-node-timers-are-mismatched.md)
+- [After a move, the buffer of a typed array held the whole snapshot](bug-node-typed-array-exposes-snapshot.md)
+- [A changed variable was lost if the sample missed it](bug-node-variables-are-sampled.md)
+- [A long poll that had taken its message lost it in a move](bug-node-woken-long-poll-loses-message.md)
+- [A move lost the answers of DNS queries, compressions and promises from a loop's body](bug-node-work-is-not-awaited.md)
+- [A disk from before the cluster grew started a second control cluster](bug-old-disk-fork.md)
+- [A slow handler or hold stalled a replicated service repeatedly, or for good](bug-overdue-checkpoint-stalled-service.md)
+- [Timers that expired during a failover or a pause fired in the order of their keys](bug-overdue-timers-reordered.md)
+- [`--close-over` reset a forwarded request after 0.1 s](bug-paced-drain-resets-forwarded-request.md)
+- [The gateway discarded a closed client's input while its service had paused the stream](bug-paused-input-timed-out.md)
+- [A leader that paused repeatedly never replaced a dead host](bug-pausing-leader-blocked-takeover.md)
+- [The reshuffle policy silently left addresses unchanged](bug-policy-stops-silently.md)
+- [Under the policy, an address could last almost two intervals](bug-policy-two-intervals.md)
+- [An aborted step of a move continued in Python if a hook suppressed its cancellation](bug-python-aborted-step-continues.md)
+- [A Python long poll that other code had answered still took a message](bug-python-answered-long-poll.md)
+- [Python handled input of a stream or connection that the service had closed](bug-python-closed-stream-input.md)
+- [A Python service that exited right after `finish_service` lost its output](bug-python-exit-after-finish.md)
+- [SIGTERM and `--force` interrupted Python handlers that blocked nothing](bug-python-forced-move-interrupts-young-work.md)
+- [A forced move could take a Python snapshot inside `context.call`](bug-python-forced-snapshot-splits-call.md)
+- [An error in `handle_abort` ended a Python service](bug-python-handle-abort-error.md)
+- [A Python handler that awaited its own stream's `handle_writable` hung for good](bug-python-handler-awaits-writable.md)
+- [After `wait_restartable`, a stream's later Python handlers overtook its request handler](bug-python-handlers-overlap-after-wait.md)
+- [Python's test kit passed a handler that marked a part before an await and changed it afterwards](bug-python-kit-misses-early-mark-dirty.md)
+- [The shared Redis subscriber never noticed a silently dead connection](bug-python-redis-ping-bypassed.md)
+- [Two readers of one Redis channel swapped their backlogs in a move](bug-python-redis-readers-swap-backlogs.md)
+- [A standby's Redis subscription overflowed while it waited, and was dead after the move](bug-python-standby-subscription-overflows.md)
+- [Frequent new Redis subscriptions aborted every move, so that SIGTERM lost the state](bug-python-subscription-changes-defeat-moves.md)
+- [A Redis message that `wait_for` returned could be lost in a move](bug-python-subscription-wait-for.md)
+- [An error in a `TaskGroup` left a Python request without an answer](bug-python-task-group-error.md)
+- [A quarantine of the only remaining host delayed a takeover by up to 10 minutes](bug-quarantine-blocked-takeover.md)
+- [A queued rollout took a service back from a newer revision](bug-queued-rollout-reverts.md)
+- [A QUIC close code was not sent while the congestion window was full](bug-quic-close-code-lost.md)
+- [Datagrams starved the streams of a congested QUIC connection](bug-quic-datagrams-starved-streams.md)
+- [A QUIC download starved another stream of its connection](bug-quic-download-starved-stream.md)
+- [`finish_connection` discarded an acknowledged upload behind a clean close](bug-quic-finish-discarded-upload.md)
+- [`finish_connection` dropped the reset of a stream](bug-quic-finish-dropped-reset.md)
+- [A paused QUIC stream blocked the other streams of its connection](bug-quic-paused-stream-blocked-connection.md)
+- [Backpressure on a QUIC stream failed its connection](bug-quic-paused-stream-too-many-gaps.md)
+- [A failed path validation left a stale loss timer, and all of quinn's assertions were off to hide it](bug-quic-stale-loss-timer.md)
+- [A gateway's pause closed a QUIC connection with `backlog_overflow`](bug-quic-stream-burst-overflow.md)
+- [A QUIC client with 225 to 255 open streams could never open another](bug-quic-stream-limit-never-reopened.md)
+- [A QUIC client that acknowledged nothing grew a gateway without bound](bug-quic-unacknowledged-control-frames.md)
+- [A QUIC client that waited for credit for a whole message hung](bug-quic-withheld-credit.md)
+- [SIGHUP installed an expired certificate](bug-reload-installs-expired-certificate.md)
+- [The removal of a control node missed a key that it had got by a reload](bug-reloaded-control-key.md)
+- [A repeated join lost the launch that it had committed](bug-repeated-join.md)
+- [A repeated revocation or change of members acted again despite its idempotency key](bug-repeated-revocation.md)
+- [Revoking a gateway's replaced key ended the gateway](bug-replaced-gateway-key.md)
+- [Control chose between holder and replica without asking whom the gateways reach](bug-replica-query-ignored-gateways.md)
+- [A replica was reported in sync although its program had failed to restore the state](bug-replica-ran-failed-program.md)
+- [`service restart` discarded a replica that was in sync](bug-restart-discards-replica.md)
+- [After a restore without the holder's agent, the next move deployed the backup's revision](bug-restore-assumes-revision.md)
+- [A restore could not adopt a holder whose host had changed its pool](bug-restore-changed-pool.md)
+- [A restore discarded the replica of a holder that had died with the control majority](bug-restore-discards-replica.md)
+- [A restore dropped a reshuffle policy that named a deleted service](bug-restore-drops-policy.md)
+- [A forced restore during an adoption succeeded without reading its file](bug-restore-ignores-file.md)
+- [A repeated restore lowered the map version, and never finished](bug-restore-lowers-version.md)
+- [A restore deleted the services of a gateway group that was newer than the backup](bug-restore-new-group.md)
+- [A restore turned a newer host's service into an external one, and its agent then killed it](bug-restore-new-host.md)
+- [After a restore, gateways no longer forwarded the packets of established QUIC connections](bug-restore-quic-forwarding.md)
+- [A restore repeated a finished drain, and closed every client of that gateway](bug-restore-repeats-drain.md)
+- [A restored service waited for a gateway that had been replaced long before](bug-restore-replaced-gateway.md)
+- [A restore undid revocations that the same cluster had acknowledged](bug-restore-revives-credentials.md)
+- [A key that was revoked after the backup worked until an agent had answered the restore](bug-restore-revoked-key.md)
+- [A restore into a new cluster gave a newer service's clients to a deleted one](bug-restore-shadows-service.md)
+- [A restore fenced a live holder whose host was cut off from control](bug-restore-silent-holder.md)
+- [A forced restore skipped two services that had swapped URLs](bug-restore-swapped-urls.md)
+- [The end of a partition fenced a live holder whose standby returned first](bug-returning-standby-fenced-holder.md)
+- [A revocation by name missed an unused key from the same second](bug-revocation-issue-time.md)
+- [After a rotation of the authority, a control node's restart counted as a reboot](bug-rotation-loses-mark.md)
+- [A rotation of the authority made a revoked, unused key valid again](bug-rotation-revives-key.md)
+- [A second kill of the holder within 60 s discarded a replica in sync](bug-second-kill-discarded-replica.md)
+- [A gateway that gave up acknowledged input at `shutdown_ms` exited with status 0](bug-shutdown-hides-lost-input.md)
+- [SIGTERM reset a pooled request that the gateway had just passed on](bug-shutdown-resets-pooled-request.md)
+- [`agent --stop-instances` destroyed services whose wrapper catches SIGTERM](bug-shutdown-signals-wrapper.md)
+- [A shutdown or evacuation waited behind a rollout](bug-sigterm-behind-rollout.md)
+- [A veto or a slow restore made SIGTERM destroy a service](bug-sigterm-move-never-forced.md)
+- [One request to a paused holder turned every later 504 into a 502 after a minute](bug-silent-holder-gives-no-504.md)
+- [A live holder without an agent was fenced for a target that was silent too](bug-silent-target-counted-as-replacement.md)
+- [Hosts that shut down together moved their services onto each other](bug-simultaneous-shutdowns.md)
+- [A service found outdated files after a failover or takeover](bug-stale-files-return.md)
+- [An instance that had lost control never learned a new address or root](bug-stranded-instances.md)
+- [A waiting standby missed new control nodes and a new authority](bug-stranded-standby.md)
+- [A burst of short QUIC streams behind slow handlers closed a healthy connection](bug-stream-burst-closes-connection.md)
+- [An update of labels took a match out of its template](bug-template-label-removed.md)
+- [A template gave a match another service's port](bug-template-port-in-use.md)
+- [An undo succeeded while the undone revision went everywhere](bug-undo-misses-queued-services.md)
+- [An undo reverted an older deployment of another service](bug-undo-reverts-older-deployment.md)
+- [Two unreachable holders without agents were never moved](bug-unreachable-external-holders-never-moved.md)
+- [An update during the first start was reported as running, and was not](bug-update-during-first-start.md)
+- [A successor with a slightly too low descriptor limit dropped idle HTTP connections](bug-upgrade-descriptor-limit.md)
+- [An upgraded gateway forgot the ticket keys of an earlier control leader](bug-upgrade-loses-ticket-keys.md)
+- [One client's waiting requests made a service unmovable, so that SIGTERM destroyed its state](bug-waiting-requests-exceed-snapshot.md)
+- [Chromium reported some clean WebTransport closes as errors](bug-webtransport-clean-close-failed.md)
