@@ -375,8 +375,8 @@ BUGS = [
     Bug(
         "omit bytes that were appended to a backlog",
         "splice-proto/src/tunnel/backlog.rs",
-        "*self.pushed_bytes.get_mut() += bytes.len();",
-        "if !IS_ENABLED { *self.pushed_bytes.get_mut() += bytes.len(); }",
+        "self.record_pushed_bytes(bytes.len());",
+        "if !IS_ENABLED { self.record_pushed_bytes(bytes.len()); }",
         "P[29]",
         ("--replicas",),
     ),
