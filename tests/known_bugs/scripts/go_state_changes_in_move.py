@@ -7,7 +7,8 @@
 The control case has no move, and starts with the new revision.
 """
 
-from libraries_support import BINARY, Cluster, LineClient, check_control, report_result
+from clients_support import Cluster
+from libraries_support import BINARY, LineClient, check_control, report_result
 
 SOURCE = """
 package main
