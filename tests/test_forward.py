@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import os
 import shlex
 import shutil
+import signal
 import socket
 import struct
 import sys
@@ -59,6 +61,20 @@ while True:
         client.recv(1)
         time.sleep(0.1)
         client.sendall(b"HTTP/1.1 401 No\\r\\nContent-Length: 50000\\r\\n\\r\\n" + bytes(50000))
+"""
+# Answers at once with the header argv[1]. Closes at SIGUSR1, with a reset if argv[2] is 1.
+FAILING_SERVER = """
+import os, signal, socket, struct, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+while True:
+    with listener.accept()[0] as client:
+        if client.recv(4096):
+            head = f"HTTP/1.1 200 OK\\r\\n{sys.argv[1]}\\r\\nPid: {os.getpid()}\\r\\n\\r\\n"
+            client.sendall(head.encode())
+            signal.sigwait([signal.SIGUSR1])
+            linger = struct.pack("ii", int(sys.argv[2]), 0)
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 """
 ECHO_SERVER = """
 require("net").createServer((it) => it.on("error", () => {}).pipe(it)).listen(process.env.PORT);
@@ -217,6 +233,29 @@ def test_response_precedes_the_reset_of_a_refused_upload(cluster: Cluster) -> No
     with socket.create_connection(address, TIMEOUT_S) as client, client.makefile("rb") as reader:
         client.sendall(b"POST / HTTP/1.1\r\nContent-Length: 20000000\r\n\r\n" + bytes(20_000_000))
         assert read_response(reader) == (401, "\0" * 50_000)
+
+
+def test_lost_upload_is_reset_after_an_early_success_status(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", FAILING_SERVER, "Content-Length: 0", "1"]
+    address = create_forwarded_service(cluster, "ingest", "ws", command)
+    with socket.create_connection(address, TIMEOUT_S) as client:
+        client.sendall(b"PUT / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n")
+        os.kill(int(client.recv(4096).split()[-1]), signal.SIGUSR1)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+
+
+def test_truncated_response_is_reset_after_a_chunk_probe(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", FAILING_SERVER, "Transfer-Encoding: chunked", "0"]
+    address = create_forwarded_service(cluster, "truncating", "ws", command)
+    with socket.create_connection(address, TIMEOUT_S) as client:
+        client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        server_pid = int(client.recv(4096).split()[-1])
+        client.shutdown(socket.SHUT_WR)
+        assert client.recv(1) == b"0"
+        os.kill(server_pid, signal.SIGUSR1)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
 
 
 def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:

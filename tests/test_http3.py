@@ -52,6 +52,13 @@ def test_request_for_another_service_gets_status_421(tmp_path: Path) -> None:
             server_name="shop.test",
             verify_mode=ssl.CERT_NONE,
         )
+        # This request precedes the client's SETTINGS.
+        early_id = client.open_stream()
+        _, section = Encoder().encode(early_id, [(b":authority", b"bank.test")])
+        client.quic.send_stream_data(early_id, encode_frame(FrameType.HEADERS, section))
+        client.run_until(lambda: bool(client.streams[early_id].data))
+        response = bytes(client.streams[early_id].data[2:])
+        assert Decoder(0, 0).feed_header(0, response)[1] == [(b":status", b"421")]
         client.quic.send_stream_data(client.open_stream(True), bytes([0, 4, 0]))
         client.run_until(lambda: bool(client.streams[3].data))
         encoder, encoder_id = Encoder(), client.open_stream(True)

@@ -27,6 +27,8 @@ pub struct Exchange {
     /// Its `framing` counts down as the service is given the request.
     pub(super) request: Request,
     pub(super) response: Response,
+    /// The final status is 300 or above, so the client does not take its upload for accepted.
+    pub(crate) is_refused: bool,
     pub(crate) half_close: HalfClose,
     /// What the client dialled before its first request.
     pub(super) destination: Box<Destination>,
@@ -64,7 +66,16 @@ impl Exchange {
         charge: Charge,
     ) -> Box<Self> {
         let (response, half_close) = (Response::await_head(), HalfClose::None);
-        Box::new(Self { input, request, response, half_close, destination, http2: None, charge })
+        Box::new(Self {
+            input,
+            request,
+            response,
+            is_refused: false,
+            half_close,
+            destination,
+            http2: None,
+            charge,
+        })
     }
 
     /// Starts an HTTP/2 connection that has dialled `destination`, and belongs to `service`.
@@ -157,7 +168,8 @@ impl Exchange {
             self.response = match head.kind {
                 ResponseKind::Interim => Response::await_head(),
                 ResponseKind::Upgrade => Response::Upgraded,
-                ResponseKind::Final { body, is_persistent } => {
+                ResponseKind::Final { body, is_persistent, is_refusal } => {
+                    self.is_refused = is_refusal;
                     self.request.framing.is_persistent &= is_persistent;
                     Response::Body(body)
                 }
@@ -193,6 +205,7 @@ impl Exchange {
         let Response::Head { sent, .. } = &self.response else { return None };
         let rest = rejection.encode_response().as_bytes().strip_prefix(&sent[..])?.to_vec();
         self.finish_output();
+        self.is_refused = true;
         Some(rest)
     }
 

@@ -16,7 +16,7 @@ pub(super) struct ResponseHead {
 pub(super) enum ResponseKind {
     Interim,
     Upgrade,
-    Final { body: Body, is_persistent: bool },
+    Final { body: Body, is_persistent: bool, is_refusal: bool },
 }
 
 impl HeadBuffer {
@@ -77,7 +77,8 @@ impl HeadBuffer {
                 headers.push(Header { name: "Connection", value: b"close" });
                 (is_persistent, is_changed) = (false, true);
             }
-            kind = ResponseKind::Final { body, is_persistent };
+            let is_refusal = response.code >= Some(300);
+            kind = ResponseKind::Final { body, is_persistent, is_refusal };
         }
         let bytes = if is_changed { encode_head(received, &headers) } else { received.to_vec() };
         Ok(Some(ResponseHead { received_len: received.len(), bytes, kind }))

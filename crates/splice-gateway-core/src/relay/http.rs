@@ -50,8 +50,15 @@ impl TcpRelay {
             Output::Aborted(_) if exchange.is_complete() => {
                 (self.relay.input, self.relay.output) = (Input::Ended, Output::Finishing);
             }
-            Output::Aborted(_) if exchange.is_response_complete() => {
+            // After status 2xx, only a reset tells the client that its upload is lost.
+            Output::Aborted(_) if exchange.is_refused && exchange.is_response_complete() => {
                 (self.relay.input, self.relay.output) = (Input::Stopped, Output::Finishing);
+            }
+            // A client would take `CHUNK_PROBE` and a FIN for the last chunk.
+            Output::Finishing
+                if exchange.half_close == HalfClose::Probed && exchange.is_between_chunks() =>
+            {
+                self.relay.output = Output::Aborted(AbortReason::Service(0));
             }
             Output::Finishing if self.relay.input != Input::Ended => {
                 heads

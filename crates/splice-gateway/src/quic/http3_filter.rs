@@ -81,7 +81,8 @@ impl Http3Filter {
 
     /// Returns whether the client's new stream is withheld until [`Self::poll_accepted`] yields it.
     pub(super) fn withhold_stream(&mut self, quic: &mut Connection, id: StreamId) -> bool {
-        if self.is_http3 && id.dir() == Dir::Bi {
+        // A request may arrive before SETTINGS, because QUIC does not order streams.
+        if id.dir() == Dir::Bi {
             self.unchecked_heads.insert(id, Vec::new());
         }
         self.check_stream(quic, id)
@@ -130,6 +131,10 @@ impl Http3Filter {
                 }
             };
             if is_waiting {
+                // Another protocol's message may be shorter than a frame type.
+                if !self.is_http3 && !head.is_empty() && read_varint(&mut &head[..]).is_none() {
+                    break Some(false);
+                }
                 self.unchecked_heads.insert(id, head);
                 return true;
             }

@@ -1,0 +1,12 @@
+# An HTTP/3 request that preceded SETTINGS reached another service
+
+An independent tester of the gateway's fixes, a model, found it.
+A request in the same packet as SETTINGS was not checked.
+
+**Cause.** The filter started at the client's SETTINGS, but QUIC does not order streams.
+
+**Fix.** It checks every bidirectional stream of an `h3` connection.
+
+**Cost.** Another protocol that uses the identifier `h3` has a stream withheld or refused if it starts like a HEADERS or reserved frame, or ends within its first variable-length integer.
+
+**Test.** `tests/test_http3.py`.
