@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import urllib.error
 from pathlib import Path
 
 import pytest
@@ -112,3 +113,25 @@ def test_override_by_root_leaves_the_directory_of_another_user_alone(tmp_path: P
             result = run_splice("control", f"--config={control.config_file}", override, check=False)
             assert "user id 65534" in result.stderr
         assert set(Path(control.data_directory).iterdir()) == files
+
+
+def test_dashboard_waits_for_the_revocations_of_a_restore(tmp_path: Path) -> None:
+    options = ["--control-nodes=1", "--hosts=1", "--gateways=1"]
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        [control], backup_file = cluster.control_nodes, str(tmp_path / "backup")
+        cluster.run_command("backup", backup_file)
+        for node in (control, *cluster.agents, *cluster.gateways):
+            node.kill()
+        shutil.rmtree(control.data_directory)
+        override = ["--force-new-cluster", f"--backup={backup_file}"]
+        run_splice("control", f"--config={control.config_file}", *override)
+        cluster.restart_node(control)
+
+        def is_overview_deferred() -> bool:
+            try:
+                cluster.call_api("/dashboard/overview")
+            except OSError as error:
+                return isinstance(error, urllib.error.HTTPError) and b"revoked keys" in error.read()
+            pytest.fail("the overview was served before any node had listed the revoked keys")
+
+        wait_until(is_overview_deferred, "the refusal of the overview")

@@ -154,6 +154,14 @@ impl RouteMap {
             .collect();
         if is_version_4 {
             self.adopt_settings(&mut adoption);
+            // The restore's own takeover would count as a failure of the backup's trial.
+            for service in services.values_mut() {
+                let is_live = service.route.holder.map(|it| it.instance_id).is_some_and(|id| {
+                    (adoption.answers.contains_key(&id) || adoption.instances.contains_key(&id))
+                        && !adoption.has_ended(id)
+                });
+                service.trial.take_if(|_| !is_live);
+            }
         }
         // These go first, so that a live service keeps a name or URL that a deleted one had.
         for (group, view) in &adoption.views {

@@ -23,6 +23,8 @@ impl RouteMap {
         replace_holder: bool,
         now_ms: u64,
     ) -> Result<(), ApiError> {
+        // The tokens of a backup are unknown until its services are adopted.
+        self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
         self.find_joinable_service(token_hash, replace_holder, now_ms).map(drop)
     }
 

@@ -103,6 +103,8 @@ impl RouteMap {
                 // Without the gateways' inventories, a deposed holder could pass for the current one.
                 let may_be_holder = is_other_cluster && service.spec.replicas == 0;
                 service.instances.retain(|_| may_be_holder);
+                // The restore's own takeover would count as a failure of the trial.
+                service.trial = None;
                 if is_other_cluster
                     && !may_be_holder
                     && !self.services.contains_key(&service.id())
@@ -230,6 +232,8 @@ impl RouteMap {
             self.cluster.failed_programs.extend(backup.failed_programs);
             self.cluster.is_rebalancing_halted |= backup.is_rebalancing_halted;
         }
+        // Nodes may register with an empty cluster before its restore.
+        let restores_settings = is_version_4 && self.services.is_empty();
         for (name, host) in backup.hosts {
             if !self.cluster.hosts.contains_key(&name) {
                 // The machine may have rebooted since the backup.
@@ -241,9 +245,20 @@ impl RouteMap {
                     .and_then(|()| self.cordon_host(&name, host.is_cordoned));
                 self.record_if_skipped(&format!("host {name}"), result);
                 self.cluster.restored_hosts.extend(is_version_4.then_some(name));
+            } else if restores_settings && host.is_cordoned {
+                let result = self.cordon_host(&name, true);
+                self.record_if_skipped(&format!("host {name}"), result);
             }
         }
         for (name, mut restored) in backup.groups {
+            let current = self.cluster.groups.get_mut(&name).filter(|_| restores_settings);
+            for gateway in current.into_iter().flat_map(|group| &mut group.gateways) {
+                gateway.peer.is_draining |= restored.gateways.iter().any(|old| {
+                    old.peer.name == gateway.peer.name
+                        && old.removed_version.is_none()
+                        && old.peer.is_draining
+                });
+            }
             restored.gateways.retain(|old| self.cluster.get_gateway(&old.peer.name).is_err());
             let group = self.cluster.groups.entry(name).or_insert_with(Group::new);
             group.gateways.append(&mut restored.gateways);

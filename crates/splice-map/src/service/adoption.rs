@@ -77,6 +77,11 @@ impl ServiceRecord {
             known_ids.extend(route.holder.map(|holder| holder.instance_id));
         }
         let result = self.adopt_instances(route, adoption, cluster);
+        // An earlier restore may have renumbered the revisions, which the holder's agent shows.
+        let is_renumbered =
+            running_index.is_some_and(|index| index != self.revisions.running.revision_index);
+        let (fallback, latest_index) =
+            if is_renumbered { (None, None) } else { (fallback, latest_index) };
         self.restart_trial(fallback.filter(|&it| it != self.revisions.running), cluster);
         if let Some(summary) = summary {
             // A revision that is pending in the backup may have been undone or replaced since.

@@ -295,6 +295,8 @@ impl Fleet {
         for Host { name, .. } in self.scheduler.list_hosts(&self.map, self.now_ms) {
             // After a restore, an agent gets no view until it has answered.
             let Ok(WatchEvent::Snapshot { view, .. }) = self.map.watch_agent(&name, None) else {
+                let error = self.map.watch_agent(&name, None).err();
+                assert_contains(error.map(|it| it.message), "restore");
                 continue;
             };
             instances.extend(view.instances.into_iter().map(|instance| (name.clone(), instance)));

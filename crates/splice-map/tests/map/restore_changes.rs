@@ -249,3 +249,61 @@ fn clusters_from_one_initial_disk_have_different_ids() {
     });
     assert_ne!(first, second);
 }
+
+#[test]
+fn trial_of_the_backup_does_not_revert_a_restarted_service() {
+    for is_cluster_lost in [false, true] {
+        let mut fleet = Fleet::with_programs(1, None);
+        fleet.set_command(0..1, "new");
+        fleet.run_move(build_move("s0"));
+        let backup = fleet.map.encode_snapshot();
+        fleet.apply(build_deletion("s0")).unwrap();
+        fleet.run_for(1_000);
+        if is_cluster_lost {
+            restore_at_once(&mut fleet, &backup);
+        } else {
+            fleet.apply(Command::Restore { backup }).unwrap();
+        }
+        fleet.run_until_idle();
+        assert_eq!(fleet.list_holders(|_| true)[0].command, ["new"]);
+    }
+}
+
+#[test]
+fn second_restore_makes_no_replaced_revision_pending() {
+    let mut fleet = Fleet::with_programs(1, None);
+    let backups = ["second", "third"].map(|command| {
+        let backup = fleet.map.encode_snapshot();
+        fleet.set_command(0..1, command);
+        fleet.run_move(build_move("s0"));
+        backup
+    });
+    backups.iter().for_each(|backup| restore_at_once(&mut fleet, backup));
+}
+
+#[test]
+fn join_during_an_adoption_can_be_repeated() {
+    let mut fleet = Fleet::with_service();
+    let spec = ServiceSpec { command: Vec::new(), ..build_spec("room", "tcp://0.0.0.0:9") };
+    let (service, token_hash) = (spec.name.clone(), [1; 32]);
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    fleet.apply(Command::AddJoinToken { service, token_hash, lifetime_ms: None }).unwrap();
+    let backup = fleet.map.encode_snapshot();
+    LostCluster::start_restore(&mut fleet, &backup);
+    let error = fleet.map.check_join(&token_hash, false, fleet.now_ms).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+}
+
+#[test]
+fn nodes_that_register_before_the_restore_keep_their_cordon_and_drain() {
+    let mut fleet = Fleet::with_hosts(1, Default::default());
+    let name = "g0".to_owned();
+    fleet.apply(Command::DrainGateway { name, is_draining: true, close_over_ms: None }).unwrap();
+    fleet.apply(Command::CordonHost { name: "h0".into(), is_cordoned: true }).unwrap();
+    let backup = fleet.map.encode_snapshot();
+    let mut fleet = Fleet::with_hosts(1, Default::default());
+    fleet.apply(Command::Restore { backup }).unwrap();
+    fleet.finish_restore();
+    assert!(fleet.get_status().hosts[0].is_cordoned);
+    assert!(get_peer(&fleet, "g0").is_draining);
+}

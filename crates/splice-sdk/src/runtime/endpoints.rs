@@ -77,10 +77,10 @@ impl EndpointWatcher {
             }
             // The source may be a step of a rotation behind control, which alone removes roots.
             let trusted_pem = credentials.get_ca_pem();
-            if ca_certificate_pem != previous.ca_certificate_pem
-                && !trusted_pem.contains(&ca_certificate_pem)
+            let added_pem = select_added_roots(&previous.ca_certificate_pem, &ca_certificate_pem);
+            if !trusted_pem.contains(&added_pem)
                 && let Err(error) =
-                    credentials.replace_roots(&format!("{trusted_pem}\n{ca_certificate_pem}"))
+                    credentials.replace_roots(&format!("{trusted_pem}\n{added_pem}"))
             {
                 tracing::warn!(%error, "cannot use the new roots");
             }
@@ -99,5 +99,32 @@ impl EndpointWatcher {
                 Some(ControlEndpoints { control_addresses, ca_certificate_pem })
             }
         }
+    }
+}
+
+/// Returns the certificates of `latest_pem` that `previous_pem` lacks. Control may have retired the
+/// others.
+fn select_added_roots(previous_pem: &str, latest_pem: &str) -> String {
+    const BEGIN_LINE: &str = "-----BEGIN CERTIFICATE-----";
+    const END_LINE: &str = "-----END CERTIFICATE-----";
+    let remove_whitespace = |text: &str| text.split_whitespace().collect::<String>();
+    let previous = remove_whitespace(previous_pem);
+    (latest_pem.split(BEGIN_LINE).filter_map(|block| block.split_once(END_LINE)))
+        .filter(|(body, _)| !previous.contains(&remove_whitespace(body)))
+        .flat_map(|(body, _)| [BEGIN_LINE, body, END_LINE, "\n"])
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::select_added_roots;
+
+    #[test]
+    fn late_file_adds_no_root_that_it_already_had() {
+        let [old, new] = ["b2xk", "bmV3"]
+            .map(|it| format!("-----BEGIN CERTIFICATE-----\n{it}\n-----END CERTIFICATE-----\n"));
+        let both = old.replace('\n', "\r\n") + &new;
+        assert_eq!(select_added_roots(&old, &both), new);
+        assert_eq!(select_added_roots(&both, &new), "");
     }
 }

@@ -101,6 +101,13 @@ async fn authenticate_request(
             "open the link that `splice dashboard` prints",
         ));
     }
+    if !has_session
+        && request.uri().path() == OVERVIEW_PATH
+        && let Ok(consensus) = node.get_consensus()
+        && let Err(error) = consensus.replica.map.read().await.check_revocations_known()
+    {
+        return build_error_response(error);
+    }
     let headers = [
         (CONTENT_SECURITY_POLICY, SECURITY_POLICY),
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),

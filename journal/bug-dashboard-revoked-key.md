@@ -1,0 +1,11 @@
+# The dashboard served a revoked key during a restore
+
+Found by an independent tester of the restore fixes, a model. The overview answered 200 while the API answered 503.
+
+**Cause.** It did not wait for the nodes to list the revoked keys.
+
+**Fix.** It makes the same check as the API.
+
+**Cost.** Without a session, the overview waits for up to 15 s.
+
+**Test.** `test_dashboard_waits_for_the_revocations_of_a_restore`.
