@@ -268,3 +268,26 @@ def test_move_waits_for_a_long_poll_that_has_taken_an_item() -> None:
 
     with create_tester(Route("/", poll_queue)) as tester:
         assert (tester.send_request("GET", "/").messages, start_counts) == ([b"item"], [1])
+
+
+def test_startup_may_feed_its_worker_through_a_bounded_queue() -> None:
+    loaded_items = []
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
+        async def load_items() -> None:
+            while True:
+                loaded_items.append(await queue.get())
+                queue.task_done()
+
+        queue: asyncio.Queue[int] = asyncio.Queue(1)
+        worker = asyncio.create_task(load_items())
+        for index in range(5):
+            async with asyncio.timeout(9):  # Below the stall timeout, which also frees the worker.
+                await queue.put(index)
+        await queue.join()
+        worker.cancel()
+        yield
+
+    with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
+        assert loaded_items[:5] == list(range(5))

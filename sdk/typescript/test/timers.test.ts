@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { WebSocket } from "ws";
 
-import { listPendingTimers } from "../src/adapters/work/resources.js";
+import { listPendingTimers, observeResources } from "../src/adapters/work/resources.js";
 import { getLoopTime } from "../src/adapters/work/timers.js";
 import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 
@@ -152,4 +152,16 @@ test("a short timer and a once listener of a slow connection listener fire once"
   await driver.sendMessage(stream);
   await driver.holder.waitUntilIdle();
   assert.deepEqual(driver.listOutput(stream), ["timer", "listener"]);
+});
+
+test("a module's timeout counts as a sleep only if it resolves an older promise", async () => {
+  observeResources();
+  const timers = [setTimeout(async () => {}, 1)];
+  const delay = new Promise<void>((resolve) => timers.push(setTimeout(() => resolve(), 1)));
+  const tracked = timers.map((timer) => [...listPendingTimers()].find((it) => it.timer === timer));
+  await delay;
+  assert.deepEqual(
+    tracked.map((it) => it?.lineage?.hasResolvedPromise),
+    [false, true],
+  );
 });

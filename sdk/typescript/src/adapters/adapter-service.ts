@@ -433,6 +433,7 @@ export abstract class AdapterService<Connections> implements Service {
   /** A module's timeout that has prepared its own process must run in the target too. */
   #hasEndedForService({ timer, callback, isRepeating, lineage }: TrackedTimer): boolean {
     if (!timer._destroyed || isRepeating || lineage?.hasOpenedResource) return false;
+    if (lineage?.hasResolvedPromise) return false;
     const { usedNames } = analyzeFunction(`${callback}`);
     return !this.options.localVariables?.some((name) => usedNames.includes(name));
   }

@@ -139,6 +139,8 @@ class Tasks:
             return True
         if children := list_children(task):
             return any(map(self.needs_background_tasks, children))
+        if frames and frames[-1].f_code is asyncio.Queue.put.__code__:
+            return True
         wait = self.classify_task(task)
         return not task.done() and (is_in_loop(frames) if wait is Wait.SLEEP else wait < Wait.WORK)
 

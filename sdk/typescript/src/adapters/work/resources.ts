@@ -19,7 +19,7 @@ import {
 } from "./owner.js";
 import { observeWrites, trackWrite } from "./queries.js";
 import { inspectCommand } from "./subscribers.js";
-import { extendLineage, inheritLineage } from "./timer-lineage.js";
+import { extendLineage, inheritLineage, recordResolution } from "./timer-lineage.js";
 import { type InternalTimeout, TrackedTimer } from "./timers.js";
 
 const TIMER_INTERNALS = /^node:(internal\/)?(async_hooks|timers)/;
@@ -97,6 +97,7 @@ function isBackground(owner?: Owner): boolean {
 }
 
 function handleResolution(id: number): void {
+  recordResolution(id);
   const owner = pendingPromises.get(id)?.owner;
   if (!owner) return;
   pendingPromises.delete(id);

@@ -1,6 +1,6 @@
 /** Follows what the timers of modules and of `handleActivate` go on to start. */
 
-import { executionAsyncResource } from "node:async_hooks";
+import { executionAsyncId, executionAsyncResource } from "node:async_hooks";
 
 const LINEAGE = Symbol("lineage");
 /** These resources leave nothing behind in their process. */
@@ -19,6 +19,8 @@ export class Lineage {
   isLoop = false;
   /** Whether it has started a timer, a socket or the like. */
   hasOpenedResource = false;
+  /** Whether it has resolved an older promise, as the timer of a `sleep` does. */
+  hasResolvedPromise = false;
 
   constructor(
     /** Identifies the timer's callback, or the line of a `sleep`. */
@@ -43,6 +45,13 @@ export function inheritLineage(resource: object, type: string): void {
   if (!lineage) return;
   (resource as Descendant)[LINEAGE] = lineage;
   if (!TRANSIENT_TYPES.has(type)) lineage.hasOpenedResource = true;
+}
+
+export function recordResolution(promiseId: number): void {
+  const resource = executionAsyncResource() as Descendant;
+  const lineage = resource[LINEAGE];
+  if (lineage && !(resource instanceof Promise) && promiseId < executionAsyncId())
+    lineage.hasResolvedPromise = true;
 }
 
 /** Returns the lineage of the new `timer`. `name` is a string for a timer that resolves a promise. */
