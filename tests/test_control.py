@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import urllib.error
 from pathlib import Path
 
 import pytest
@@ -124,3 +125,18 @@ def test_leader_with_a_one_way_partition_is_replaced(lab: Lab, leader_option: st
     version = lab.run_json("status")["map_version"]
     lab.heal_partitions()
     wait_until(lambda: leader.read_metrics()["splice_control_map_version"] >= version, "catch-up")
+
+
+def test_write_with_a_conditional_header_is_refused(cluster: Cluster) -> None:
+    cluster.create_service("conditional", "tcp")
+    path = "/v1/services/conditional"
+    for name, value in [
+        ("If-Match", '"1"'),
+        ("If-None-Match", "*"),
+        ("If-Unmodified-Since", "Thu, 01 Jan 1970 00:00:00 GMT"),
+    ]:
+        with pytest.raises(urllib.error.HTTPError, match="400") as refusal:
+            cluster.call_api(path, "DELETE", {name: value})
+        assert f"header {name.lower()} is not supported" in refusal.value.read().decode()
+        assert "conditional" in cluster.call_api(path, "GET", {name: value})
+    cluster.call_api(path, "DELETE")

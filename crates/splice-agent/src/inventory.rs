@@ -34,7 +34,8 @@ pub(crate) fn build_inventory(
         let assignment = (assignments.remove(&instance_id)).or_else(|| {
             load_json(&directory.instance_path(instance_id).join(ASSIGNMENT_FILE_NAME))
         });
-        let is_live = matches!(processes.get(&instance_id), Some(Some(_)))
+        // A zombie is found too, until its new parent reaps it.
+        let is_live = matches!(processes.get(&instance_id), Some(Some(it)) if !it.has_exited())
             && assignment.as_ref().is_none_or(|it| it.directive == Directive::Run);
         describe_instance(instance_id, is_live, assignment)
     });

@@ -121,6 +121,13 @@ impl RouteMap {
         ids.filter_map(|&instance_id| self.find_instance(instance_id))
     }
 
+    /// Returns whether the cluster has had neither a service nor a restore.
+    pub(crate) fn may_await_restore(&self) -> bool {
+        let cluster = &self.cluster;
+        (cluster.is_unused && cluster.version < splice_api::MIN_RESTORED_VERSION)
+            || (cluster.has_only_first_proposal() && self.services.is_empty())
+    }
+
     pub(crate) fn insert_service(&mut self, service: Box<ServiceRecord>) {
         let service_id = service.id();
         self.index.edit_definition(Edit::Insert, &service);

@@ -112,7 +112,7 @@ impl RouteMap {
     ) -> Result<WatchEvent<InstanceView>, ApiError> {
         let version = self.check_not_behind(since)?;
         self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
-        if self.cluster.is_unused && version < splice_api::MIN_RESTORED_VERSION {
+        if self.may_await_restore() {
             let message = "the instance belongs to a lost control cluster: restore its backup";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }

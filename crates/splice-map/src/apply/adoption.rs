@@ -156,9 +156,8 @@ impl RouteMap {
             self.adopt_settings(&mut adoption);
             // The restore's own takeover would count as a failure of the backup's trial.
             for service in services.values_mut() {
-                let is_live = service.route.holder.map(|it| it.instance_id).is_some_and(|id| {
-                    (adoption.answers.contains_key(&id) || adoption.instances.contains_key(&id))
-                        && !adoption.has_ended(id)
+                let is_live = (service.route.holder.map(|it| it.instance_id)).is_some_and(|id| {
+                    adoption.answers.contains_key(&id) && !adoption.has_ended(id)
                 });
                 service.trial.take_if(|_| !is_live);
             }

@@ -25,6 +25,11 @@ impl RouteMap {
     ) -> Result<(), ApiError> {
         // The tokens of a backup are unknown until its services are adopted.
         self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
+        if self.may_await_restore() {
+            let message =
+                "the cluster has had no service, so it knows no join token: restore its backup";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
         self.find_joinable_service(token_hash, replace_holder, now_ms).map(drop)
     }
 

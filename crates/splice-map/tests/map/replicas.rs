@@ -6,7 +6,7 @@ use splice_proto::{id::InstanceId, route::Placement};
 
 use crate::{
     fleet::*,
-    restore::{build_inventory, send_inventory, start_restore_with},
+    restore::{INVENTORY_VERSIONS, build_inventory, send_inventory, start_restore_with},
 };
 
 fn build_replicated_spec(index: usize) -> ServiceSpec {
@@ -457,8 +457,8 @@ fn restore_adopts_a_holder_that_was_the_replica_in_the_backup() {
 }
 
 /// Restores `backup` into an empty map, and lets the holder of each service confirm its epoch.
-fn restore_and_verify(fleet: &mut Fleet, backup: Vec<u8>) {
-    let (services, inventory) = (fleet.map.list_services(), build_inventory(fleet));
+fn restore_and_verify(fleet: &mut Fleet, backup: Vec<u8>, version: splice_map::FormatVersion) {
+    let (services, inventory) = (fleet.map.list_services(), build_inventory(fleet, version));
     start_restore_with(fleet, backup, |_| true);
     send_inventory(fleet, "g0", inventory);
     fleet.finish_restore();
@@ -470,28 +470,32 @@ fn restore_and_verify(fleet: &mut Fleet, backup: Vec<u8>) {
 
 #[test]
 fn restore_keeps_replicas_that_were_requested_after_the_backup() {
-    let mut fleet = Fleet::with_service();
-    let backup = fleet.map.encode_snapshot();
-    fleet.apply(set_replicas(1)).unwrap();
-    fleet.apply(Command::CreateService(build_replicated_spec(1))).unwrap();
-    run_until_protected(&mut fleet);
-    let holder_ids = ["s0", "s1"].map(|name| get_pair(&fleet, name).0);
-    restore_and_verify(&mut fleet, backup);
-    assert_eq!(["s0", "s1"].map(|name| get_pair(&fleet, name).0), holder_ids);
+    for version in INVENTORY_VERSIONS {
+        let mut fleet = Fleet::with_service();
+        let backup = fleet.map.encode_snapshot();
+        fleet.apply(set_replicas(1)).unwrap();
+        fleet.apply(Command::CreateService(build_replicated_spec(1))).unwrap();
+        run_until_protected(&mut fleet);
+        let holder_ids = ["s0", "s1"].map(|name| get_pair(&fleet, name).0);
+        restore_and_verify(&mut fleet, backup, version);
+        assert_eq!(["s0", "s1"].map(|name| get_pair(&fleet, name).0), holder_ids);
+    }
 }
 
 #[test]
 fn restore_discards_a_move_that_waited_for_the_holders_answer() {
-    for request in [build_move("s0"), build_readdress("s0")] {
-        let mut fleet = create_fleet();
-        let holder = fleet.get_holder("s0");
-        prepare_move(&mut fleet, request);
-        let backup = fleet.map.encode_snapshot();
-        restore_and_verify(&mut fleet, backup);
-        fleet.run_for(1_000);
-        assert_eq!(fleet.get_holder("s0"), holder);
-        let instances = fleet.list_instances();
-        assert_eq!(instances.iter().flat_map(|(_, it)| &it.addresses).count(), 2);
+    for version in INVENTORY_VERSIONS {
+        for request in [build_move("s0"), build_readdress("s0")] {
+            let mut fleet = create_fleet();
+            let holder = fleet.get_holder("s0");
+            prepare_move(&mut fleet, request);
+            let backup = fleet.map.encode_snapshot();
+            restore_and_verify(&mut fleet, backup, version);
+            fleet.run_for(1_000);
+            assert_eq!(fleet.get_holder("s0"), holder);
+            let instances = fleet.list_instances();
+            assert_eq!(instances.iter().flat_map(|(_, it)| &it.addresses).count(), 2);
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Restoring a backup, into the same control cluster and into an empty one.
 
 use splice_api::*;
-use splice_map::{Command, RecoveryStep, RouteMap};
+use splice_map::{Command, FormatVersion, RecoveryStep, RouteMap};
 
 use crate::fleet::*;
 
@@ -73,9 +73,20 @@ pub fn start_restore_with(
     steps.into_iter().for_each(|step| drop(fleet.apply(step.into()).unwrap()));
 }
 
-pub fn build_inventory(fleet: &Fleet) -> GatewayInventory {
+/// The formats of release 0.3.0, whose gateways send no summaries, and of this release.
+pub const INVENTORY_VERSIONS: [FormatVersion; 2] = [FormatVersion::V3, FormatVersion::CURRENT];
+
+/// Returns the inventory of `g0`, with only the fields that `version` has.
+pub fn build_inventory(fleet: &Fleet, version: FormatVersion) -> GatewayInventory {
     let view = unwrap_snapshot(fleet.map.watch_gateway("g0", None));
-    GatewayInventory::from_view(fleet.map.version(), view)
+    let inventory = GatewayInventory::from_view(fleet.map.version(), view);
+    let step = RecoveryStep::RecordGatewayInventory { name: "g0".into(), inventory };
+    let decoded = version.decode_value(&version.encode_value(&step));
+    let Ok(RecoveryStep::RecordGatewayInventory { inventory, .. }) = decoded else {
+        panic!("unexpected step {decoded:?}")
+    };
+    assert_eq!(inventory.summary.is_some(), version == FormatVersion::CURRENT);
+    inventory
 }
 
 pub fn send_inventory(fleet: &mut Fleet, name: &str, inventory: GatewayInventory) {
@@ -86,69 +97,79 @@ pub fn send_inventory(fleet: &mut Fleet, name: &str, inventory: GatewayInventory
 
 #[test]
 fn restore_adopts_the_latest_view_once_every_gateway_has_answered_or_is_removed() {
-    let mut fleet = Fleet::with_service();
-    let backup = fleet.map.encode_snapshot();
-    fleet.run_move(build_move("s0"));
-    let stale_inventory = build_inventory(&fleet);
-    fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
-    let working_directory = Some("/srv/new".to_owned());
-    let spec = ServiceSpec { working_directory, ..build_spec("new", "tcp://0.0.0.0:9") };
-    fleet.apply(Command::CreateService(spec)).unwrap();
-    fleet.register_gateway("g2", 2);
-    fleet.run_move(build_readdress("s0"));
-    let (before, inventory) = (fleet.map.list_services(), build_inventory(&fleet));
+    for version in INVENTORY_VERSIONS {
+        let mut fleet = Fleet::with_service();
+        let backup = fleet.map.encode_snapshot();
+        fleet.run_move(build_move("s0"));
+        let stale_inventory = build_inventory(&fleet, version);
+        fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
+        let working_directory = Some("/srv/new".to_owned());
+        let spec = ServiceSpec { working_directory, ..build_spec("new", "tcp://0.0.0.0:9") };
+        fleet.apply(Command::CreateService(spec)).unwrap();
+        fleet.register_gateway("g2", 2);
+        fleet.run_move(build_readdress("s0"));
+        let (before, inventory) = (fleet.map.list_services(), build_inventory(&fleet, version));
 
-    start_restore(&mut fleet, backup);
-    send_inventory(&mut fleet, "g0", inventory);
-    send_inventory(&mut fleet, "g1", stale_inventory);
-    fleet.replace_leader();
-    fleet.tick_for(400_000);
-    assert_contains(fleet.get_status().unavailable_services.remove(0).waiting_for, "gateway g2");
-    fleet.apply(Command::RemoveGateway { name: "g2".to_owned() }).unwrap();
-    fleet.tick();
-    for service in before {
-        let holder = service.holder.unwrap();
-        fleet.report(holder.instance_id, InstanceReport::Active { epoch: service.epoch });
-        let adopted = fleet.get_service(&service.name);
-        assert_eq!((adopted.holder, adopted.command), (Some(holder), service.command));
-        assert_eq!(adopted.generation, service.generation);
-        assert_eq!(adopted.working_directory, service.working_directory);
+        start_restore(&mut fleet, backup);
+        send_inventory(&mut fleet, "g0", inventory);
+        send_inventory(&mut fleet, "g1", stale_inventory);
+        fleet.replace_leader();
+        fleet.tick_for(400_000);
+        assert_contains(
+            fleet.get_status().unavailable_services.remove(0).waiting_for,
+            "gateway g2",
+        );
+        fleet.apply(Command::RemoveGateway { name: "g2".to_owned() }).unwrap();
+        fleet.tick();
+        for service in before {
+            let holder = service.holder.unwrap();
+            fleet.report(holder.instance_id, InstanceReport::Active { epoch: service.epoch });
+            let adopted = fleet.get_service(&service.name);
+            assert_eq!((adopted.holder, adopted.command), (Some(holder), service.command));
+            assert_eq!(adopted.generation, service.generation);
+            assert_eq!(adopted.working_directory, service.working_directory);
+        }
     }
 }
 
 #[test]
 fn restore_adopts_no_holder_that_a_gateway_knows_as_fenced_or_deleted() {
-    for command in [Command::RestartService { name: "s0".to_owned() }, build_deletion("s0")] {
-        let mut fleet = Fleet::with_service();
-        let backup = fleet.map.encode_snapshot();
-        fleet.register_gateway("g0", 0);
-        let (before, stale_inventory) = (fleet.get_service("s0"), build_inventory(&fleet));
-        fleet.apply(command).unwrap();
-        let inventory = build_inventory(&fleet);
-        start_restore(&mut fleet, backup);
-        send_inventory(&mut fleet, "g0", stale_inventory);
-        send_inventory(&mut fleet, "g1", inventory);
-        fleet.tick();
-        let holder_id = before.holder.unwrap().instance_id;
-        fleet.report(holder_id, InstanceReport::Active { epoch: before.epoch });
-        assert_eq!(fleet.get_instance_view(holder_id).directive, Directive::Stop);
-        fleet.run_until_idle();
-        assert!(fleet.get_service("s0").generation.0 > before.generation.0 + 1);
+    for version in INVENTORY_VERSIONS {
+        for command in [Command::RestartService { name: "s0".to_owned() }, build_deletion("s0")] {
+            let mut fleet = Fleet::with_service();
+            let backup = fleet.map.encode_snapshot();
+            fleet.register_gateway("g0", 0);
+            let (before, stale_inventory) =
+                (fleet.get_service("s0"), build_inventory(&fleet, version));
+            fleet.apply(command).unwrap();
+            let inventory = build_inventory(&fleet, version);
+            start_restore(&mut fleet, backup);
+            send_inventory(&mut fleet, "g0", stale_inventory);
+            send_inventory(&mut fleet, "g1", inventory);
+            fleet.tick();
+            let holder_id = before.holder.unwrap().instance_id;
+            fleet.report(holder_id, InstanceReport::Active { epoch: before.epoch });
+            assert_eq!(fleet.get_instance_view(holder_id).directive, Directive::Stop);
+            fleet.run_until_idle();
+            assert!(fleet.get_service("s0").generation.0 > before.generation.0 + 1);
+        }
     }
 }
 
 #[test]
 fn restore_continues_a_move_that_was_granted_after_the_backup() {
-    let mut fleet = Fleet::with_service();
-    let backup = fleet.map.encode_snapshot();
-    let (_, grant) = fleet.grant_move();
-    let inventory = build_inventory(&fleet);
-    start_restore(&mut fleet, backup);
-    send_inventory(&mut fleet, "g0", inventory);
-    send_inventory(&mut fleet, "g1", GatewayInventory::default());
-    fleet.tick();
-    fleet.run_until_idle();
-    assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
+    for version in INVENTORY_VERSIONS {
+        let mut fleet = Fleet::with_service();
+        let backup = fleet.map.encode_snapshot();
+        let (_, grant) = fleet.grant_move();
+        let inventory = build_inventory(&fleet, version);
+        start_restore(&mut fleet, backup);
+        send_inventory(&mut fleet, "g0", inventory);
+        send_inventory(&mut fleet, "g1", GatewayInventory::default());
+        fleet.tick();
+        fleet.run_until_idle();
+        assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
+    }
 }
 
 #[test]

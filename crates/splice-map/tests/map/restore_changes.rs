@@ -307,3 +307,31 @@ fn nodes_that_register_before_the_restore_keep_their_cordon_and_drain() {
     assert!(fleet.get_status().hosts[0].is_cordoned);
     assert!(get_peer(&fleet, "g0").is_draining);
 }
+
+#[test]
+fn trial_of_the_backup_needs_an_answer_of_the_holder_itself() {
+    let mut fleet = Fleet::with_programs(1, None);
+    fleet.set_command(0..1, "new");
+    fleet.run_move(build_move("s0"));
+    let (backup, holder) = (fleet.map.encode_snapshot(), fleet.get_holder("s0"));
+    // The agent lists the holder as live, and the restarted gateways know nothing.
+    crate::restore::start_restore_with(&mut fleet, backup, |_| false);
+    fleet.finish_restore();
+    fleet.report_exit(holder.instance_id);
+    fleet.run_until_idle();
+    assert_eq!(fleet.list_holders(|_| true)[0].command, ["new"]);
+}
+
+#[test]
+fn join_to_an_empty_cluster_can_be_repeated_until_it_has_had_a_service() {
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    fleet.map = Default::default();
+    let get_code = |fleet: &Fleet| fleet.map.check_join(&[1; 32], false, 0).unwrap_err().code;
+    fleet.apply(Command::RecordAudit { action: "create the cluster".into() }).unwrap();
+    assert_eq!(get_code(&fleet), ErrorCode::Unavailable);
+    fleet.register_gateway("g0", 0);
+    assert_eq!(get_code(&fleet), ErrorCode::Unavailable);
+    fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
+    fleet.apply(build_deletion("s0")).unwrap();
+    assert_eq!(get_code(&fleet), ErrorCode::Unauthenticated);
+}

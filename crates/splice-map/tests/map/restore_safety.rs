@@ -60,23 +60,26 @@ fn restore_withholds_each_change_to_what_is_alive_or_has_ended() {
 
 #[test]
 fn holder_that_moved_behind_stale_gateways_is_adopted_with_its_revision() {
-    for (has_view, has_agents) in [(false, true), (true, true), (true, false)] {
-        let mut fleet = Fleet::with_programs(1, None);
-        let backup = fleet.map.encode_snapshot();
-        fleet.run_move(build_move("s0"));
-        let inventory = if has_view { build_inventory(&fleet) } else { Default::default() };
-        fleet.set_command(0..1, "new");
-        fleet.run_operation(build_rollout(), |_| false);
-        fleet.run_move(build_readdress("s0"));
-        let (before, holder) = (fleet.get_service("s0"), fleet.get_holder("s0"));
-        fleet.silence_nodes(if has_agents { &[] } else { &["h0", "h1", "h2", "h3"] });
-        start_restore_with(&mut fleet, backup, |_| true);
-        answer_as_gateways(&mut fleet, inventory);
-        fleet.report(holder.instance_id, InstanceReport::Active { epoch: before.epoch });
-        let after = fleet.get_service("s0");
-        assert_eq!(fleet.get_instance_view(holder.instance_id).directive, Directive::Run);
-        assert_eq!((after.generation, after.epoch), (before.generation, before.epoch));
-        assert!(!has_agents || (after.command == ["new"] && after.pending_revision.is_none()));
+    for version in INVENTORY_VERSIONS {
+        for (has_view, has_agents) in [(false, true), (true, true), (true, false)] {
+            let mut fleet = Fleet::with_programs(1, None);
+            let backup = fleet.map.encode_snapshot();
+            fleet.run_move(build_move("s0"));
+            let inventory =
+                if has_view { build_inventory(&fleet, version) } else { Default::default() };
+            fleet.set_command(0..1, "new");
+            fleet.run_operation(build_rollout(), |_| false);
+            fleet.run_move(build_readdress("s0"));
+            let (before, holder) = (fleet.get_service("s0"), fleet.get_holder("s0"));
+            fleet.silence_nodes(if has_agents { &[] } else { &["h0", "h1", "h2", "h3"] });
+            start_restore_with(&mut fleet, backup, |_| true);
+            answer_as_gateways(&mut fleet, inventory);
+            fleet.report(holder.instance_id, InstanceReport::Active { epoch: before.epoch });
+            let after = fleet.get_service("s0");
+            assert_eq!(fleet.get_instance_view(holder.instance_id).directive, Directive::Run);
+            assert_eq!((after.generation, after.epoch), (before.generation, before.epoch));
+            assert!(!has_agents || (after.command == ["new"] && after.pending_revision.is_none()));
+        }
     }
 }
 
@@ -121,30 +124,32 @@ fn target_that_holds_nothing_delays_no_adoption() {
 
 #[test]
 fn revocation_and_end_of_a_match_outlast_the_loss_of_all_control_disks() {
-    let mut fleet = Fleet::with_service();
-    let labels = [(TEMPLATE_LABEL.to_owned(), "match".to_owned())].into();
-    let spec = ServiceSpec { labels, ..build_spec("match-1", "tcp://0.0.0.0:9") };
-    fleet.apply(Command::CreateService(spec)).unwrap();
-    let key = KeyUse { subject: "operator/a".into(), key_id: "1".into(), issued_at_s: 0 };
-    fleet.apply(Command::RecordKey(key.clone())).unwrap();
-    let (backup, since) = (fleet.map.encode_snapshot(), Some(fleet.map.version()));
-    fleet
-        .apply(Command::RevokeKeys {
-            target: "1".into(),
-            kept_key_id: None,
-            min_issue_time_s: None,
-        })
-        .unwrap();
-    let Ok(WatchEvent::Delta { view, .. }) = fleet.map.watch_agent("h1", since) else {
-        panic!("expected a delta")
-    };
-    assert_eq!(view.revocations.unwrap().keys.len(), 1);
-    fleet.apply(build_deletion("match-1")).unwrap();
-    let inventory = build_inventory(&fleet);
-    start_restore_with(&mut fleet, backup, |_| true);
-    answer_as_gateways(&mut fleet, inventory);
-    assert!(fleet.map.keys().check_key(&key).is_err());
-    assert_eq!(fleet.map.list_services().len(), 1);
+    for version in INVENTORY_VERSIONS {
+        let mut fleet = Fleet::with_service();
+        let labels = [(TEMPLATE_LABEL.to_owned(), "match".to_owned())].into();
+        let spec = ServiceSpec { labels, ..build_spec("match-1", "tcp://0.0.0.0:9") };
+        fleet.apply(Command::CreateService(spec)).unwrap();
+        let key = KeyUse { subject: "operator/a".into(), key_id: "1".into(), issued_at_s: 0 };
+        fleet.apply(Command::RecordKey(key.clone())).unwrap();
+        let (backup, since) = (fleet.map.encode_snapshot(), Some(fleet.map.version()));
+        fleet
+            .apply(Command::RevokeKeys {
+                target: "1".into(),
+                kept_key_id: None,
+                min_issue_time_s: None,
+            })
+            .unwrap();
+        let Ok(WatchEvent::Delta { view, .. }) = fleet.map.watch_agent("h1", since) else {
+            panic!("expected a delta")
+        };
+        assert_eq!(view.revocations.unwrap().keys.len(), 1);
+        fleet.apply(build_deletion("match-1")).unwrap();
+        let inventory = build_inventory(&fleet, version);
+        start_restore_with(&mut fleet, backup, |_| true);
+        answer_as_gateways(&mut fleet, inventory);
+        assert!(fleet.map.keys().check_key(&key).is_err());
+        assert_eq!(fleet.map.list_services().len(), 1);
+    }
 }
 
 #[test]
