@@ -4,10 +4,9 @@ An independent tester of known issues, a model, found it. Redis in protected mod
 
 **Cause.** The sidecar connected from a loopback address.
 
-**Fix.** For a server that listens on every address, it connects from the host's address on the route to control. A
-server that is bound to loopback still sees local clients: it has no other kind, and the manual's example depends on
-that.
+**Fix.** It connects from the host's address on the route to control, also to a server that is bound to loopback.
 
-**Cost.** A route lookup for each connection.
+**Cost.** A route lookup for each connection. A server that admits only local clients, such as Redis without a password,
+now refuses Splice's. The server cannot tell that from its refusal of strangers, so no fix keeps both.
 
 **Test.** `test_forwarded_server_does_not_take_remote_clients_for_local_ones`.

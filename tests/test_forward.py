@@ -76,6 +76,16 @@ while True:
             linger = struct.pack("ii", int(sys.argv[2]), 0)
             client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 """
+# Sends one event. A request for /count gets the number of responses that have closed.
+EVENT_SERVER = """
+let count = 0;
+require("http").createServer((request, response) => {
+  if (request.url == "/count") return response.end(`${count}`);
+  response.on("close", () => count++);
+  response.writeHead(200, { "content-type": "text/event-stream; charset=utf-8" });
+  response.write("data: first\\n\\n");
+}).listen(process.env.PORT);
+"""
 ECHO_SERVER = """
 require("net").createServer((it) => it.on("error", () => {}).pipe(it)).listen(process.env.PORT);
 """
@@ -256,6 +266,26 @@ def test_truncated_response_is_reset_after_a_chunk_probe(cluster: Cluster) -> No
         os.kill(server_pid, signal.SIGUSR1)
         with pytest.raises(ConnectionResetError):
             client.recv(1)
+
+
+def test_server_learns_that_a_client_left_an_event_stream_without_chunks(cluster: Cluster) -> None:
+    address = create_forwarded_service(cluster, "events", "ws", ["node", "--eval", EVENT_SERVER])
+
+    def count_closes() -> int:
+        client = socket.create_connection(address, TIMEOUT_S)
+        return int(exchange_bytes(client, b"GET /count HTTP/1.0\r\n\r\n").split()[-1])
+
+    waiting, leaving = (socket.create_connection(address, TIMEOUT_S) for _ in range(2))
+    with waiting, waiting.makefile("rb") as reader:
+        waiting.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        assert b"data: first\n" in reader
+        waiting.shutdown(socket.SHUT_WR)
+        with leaving, leaving.makefile("rb") as other_reader:
+            leaving.sendall(b"GET / HTTP/1.0\r\n\r\n")
+            assert b"\n" in other_reader
+        wait_until(count_closes, "the close")
+        assert reader.read(3) == b"\n:\n"
+        assert count_closes() == 1
 
 
 def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:

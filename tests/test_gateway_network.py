@@ -64,10 +64,15 @@ def test_thousands_of_public_addresses_share_one_socket(network: Lab) -> None:
             socket.create_connection(("198.19.200.1", port), SOCKET_TIMEOUT_S).recv(1)
 
 
-def test_forwarded_server_does_not_take_remote_clients_for_local_ones(network: Lab) -> None:
+@pytest.mark.parametrize("listen_ip", ["0.0.0.0", "127.0.0.1"])
+@pytest.mark.parametrize("options", [[], ["--proxy-protocol"]], ids=["plain", "proxy_protocol"])
+def test_forwarded_server_does_not_take_remote_clients_for_local_ones(
+    network: Lab, listen_ip: str, options: list[str]
+) -> None:
+    """Only the sender of a PROXY header, which has the client's address, is local."""
     source = 'net.createServer((it) => it.on("data", () => it.write(`${it.remoteAddress}\\n`)))'
-    server = ["node", "--eval", source + '.listen(process.env.PORT, "0.0.0.0")']
-    command = wrap_in_sidecar(server, "--forward=127.0.0.1:0")
+    server = ["node", "--eval", source + f'.listen(process.env.PORT, "{listen_ip}")']
+    command = wrap_in_sidecar(server, "--forward=127.0.0.1:0", *options)
     address = (
         network.gateways[0].public_ip,
         network.create_service("peer", "tcp", command=command)["tcp"],
@@ -77,7 +82,7 @@ def test_forwarded_server_does_not_take_remote_clients_for_local_ones(network: L
     with client, client.makefile() as reader:
         for _ in range(2):
             client.sendall(b"?")
-            assert not ipaddress.ip_address(reader.readline().strip()).is_loopback
+            assert ipaddress.ip_address(reader.readline().strip()).is_loopback == bool(options)
             network.run_command("readdress", "peer")
     network.run_command("service", "delete", "peer")
 

@@ -1,8 +1,10 @@
 """A service that speaks HTTP/3 on a `quic` URL gets only its own requests."""
 
 import ssl
+from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
 from aioquic.h3.connection import FrameType, encode_frame
 from pylsqpack import Decoder, Encoder
 
@@ -36,7 +38,8 @@ def wait_for_end(client: QuicClient, stream_id: int) -> None:
     client.run_until(lambda: client.streams[stream_id].is_finished)
 
 
-def test_request_for_another_service_gets_status_421(tmp_path: Path) -> None:
+@pytest.fixture
+def client(tmp_path: Path) -> Iterator[QuicClient]:
     (tmp_path / "echo.py").write_text(SERVICE_SOURCE)
     command = wrap_in_sidecar(build_python_command(tmp_path / "echo.py"))
     with run_dev_cluster(tmp_path / "cluster", *SMALL_CLUSTER_OPTIONS) as cluster:
@@ -45,45 +48,60 @@ def test_request_for_another_service_gets_status_421(tmp_path: Path) -> None:
             url = f"quic://0.0.0.0:{port}?server_name={name}.test&alpn=h3"
             cluster.run_command("service", "create", name, f"--listen={url}", "--", *command)
         address = cluster.gateways[0].public_ip, port
-        client = QuicClient(
+        yield QuicClient(
             cluster,
             address,
             alpn_protocols=["h3"],
             server_name="shop.test",
             verify_mode=ssl.CERT_NONE,
         )
-        # This request precedes the client's SETTINGS.
-        early_id = client.open_stream()
-        _, section = Encoder().encode(early_id, [(b":authority", b"bank.test")])
-        client.quic.send_stream_data(early_id, encode_frame(FrameType.HEADERS, section))
-        client.run_until(lambda: bool(client.streams[early_id].data))
-        response = bytes(client.streams[early_id].data[2:])
-        assert Decoder(0, 0).feed_header(0, response)[1] == [(b":status", b"421")]
-        client.quic.send_stream_data(client.open_stream(True), bytes([0, 4, 0]))
-        client.run_until(lambda: bool(client.streams[3].data))
-        encoder, encoder_id = Encoder(), client.open_stream(True)
-        client.quic.send_stream_data(encoder_id, b"\2" + encoder.apply_settings(TABLE_CAPACITY, 16))
-        # The changing header makes the table evict entries, and its insert count wrap.
-        for index in range(150):
-            authority, stream_id = (b"shop.test", b"bank.test")[index % 2], client.open_stream()
-            headers = [
-                (b":method", b"GET"),
-                (b":authority", authority),
-                (b"x", b"%d" % (index // 3)),
-            ]
-            instructions, section = encoder.encode(stream_id, headers)
-            request, stream = encode_frame(FrameType.HEADERS, section), client.streams[stream_id]
-            client.quic.send_stream_data(stream_id, request, end_stream=True)
-            client.send_packets()
-            client.quic.send_stream_data(encoder_id, instructions)
-            wait_for_end(client, stream_id)
-            if authority == b"shop.test":
-                assert stream.data == request
-            else:
-                assert Decoder(0, 0).feed_header(0, bytes(stream.data[2:]))[1] == [
-                    (b":status", b"421")
-                ]
-            if section[0]:
-                encoder.feed_decoder(
-                    encode_literal(0x80, 0x7F, bytes(stream_id)).removesuffix(bytes(stream_id))
-                )
+
+
+def test_request_for_another_service_gets_status_421(client: QuicClient) -> None:
+    # This request precedes the client's SETTINGS.
+    early_id = client.open_stream()
+    _, section = Encoder().encode(early_id, [(b":authority", b"bank.test")])
+    client.quic.send_stream_data(early_id, encode_frame(FrameType.HEADERS, section))
+    client.run_until(lambda: bool(client.streams[early_id].data))
+    response = bytes(client.streams[early_id].data[2:])
+    assert Decoder(0, 0).feed_header(0, response)[1] == [(b":status", b"421")]
+    client.quic.send_stream_data(client.open_stream(True), bytes([0, 4, 0]))
+    client.run_until(lambda: bool(client.streams[3].data))
+    encoder, encoder_id = Encoder(), client.open_stream(True)
+    client.quic.send_stream_data(encoder_id, b"\2" + encoder.apply_settings(TABLE_CAPACITY, 16))
+    # The changing header makes the table evict entries, and its insert count wrap.
+    for index in range(150):
+        authority, stream_id = (b"shop.test", b"bank.test")[index % 2], client.open_stream()
+        headers = [
+            (b":method", b"GET"),
+            (b":authority", authority),
+            (b"x", b"%d" % (index // 3)),
+        ]
+        instructions, section = encoder.encode(stream_id, headers)
+        request, stream = encode_frame(FrameType.HEADERS, section), client.streams[stream_id]
+        client.quic.send_stream_data(stream_id, request, end_stream=True)
+        client.send_packets()
+        client.quic.send_stream_data(encoder_id, instructions)
+        wait_for_end(client, stream_id)
+        if authority == b"shop.test":
+            assert stream.data == request
+        else:
+            assert Decoder(0, 0).feed_header(0, bytes(stream.data[2:]))[1] == [(b":status", b"421")]
+        if section[0]:
+            encoder.feed_decoder(
+                encode_literal(0x80, 0x7F, bytes(stream_id)).removesuffix(bytes(stream_id))
+            )
+
+
+def test_interleaved_heads_of_all_streams_reach_the_service(client: QuicClient) -> None:
+    _, section = Encoder().encode(0, [(b":authority", b"shop.test")])
+    request = encode_frame(
+        FrameType.HEADERS, section + b"\x55" + encode_literal(0, 0x7F, bytes(3500))
+    )
+    stream_ids = [client.open_stream() for _ in range(250)]
+    for stream_id in stream_ids:
+        client.quic.send_stream_data(stream_id, request[:-1])
+    client.run_until(lambda: client.quic._remote_max_data_used >= 250 * (len(request) - 1))
+    for stream_id in stream_ids:
+        client.quic.send_stream_data(stream_id, request[-1:], end_stream=True)
+    client.run_until(lambda: all(client.streams[it].data == request for it in stream_ids))

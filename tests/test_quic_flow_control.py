@@ -158,16 +158,19 @@ def test_burst_of_service_streams_reaches_a_client_that_accepts_them(connect: Co
     client.run_until(lambda: sum(stream.is_finished for stream in client.streams.values()) == count)
 
 
-def test_client_that_accepts_no_streams_fails_after_its_input(connect: Connect) -> None:
+@pytest.mark.parametrize("byte_count", [100, 100_000])
+def test_client_that_accepts_no_streams_fails_after_its_input(
+    connect: Connect, byte_count: int
+) -> None:
     observer, client = connect(), connect()
     observer_id = start_observer(observer, should_pause=True)
-    start_upload(client, 100)
-    client.flush_packets()
+    sender = client.quic._streams[start_upload(client, byte_count)].sender
+    client.run_until(lambda: sender.is_finished)
     client.quic._write_connection_limits = lambda **_: None  # type: ignore[method-assign]
     send_commands(client, "open_many 5000")
     assert client.wait_for_close().reason_phrase == "backlog_overflow"
     send_commands(observer, "resume")
-    assert observer.read_line(observer_id) == b"input 100"
+    assert observer.read_line(observer_id) == b"input %d" % byte_count
     assert observer.read_line(observer_id) == b"connection backlog_overflow 0"
 
 

@@ -18,6 +18,10 @@ use crate::{Destination, Directory, Service};
 const HEAD_STEP_LEN: usize = 2 << 10;
 /// Every response starts with it.
 pub(super) const RESPONSE_PREFIX: &[u8] = b"H";
+/// A leading zero, which does not change the size of the next chunk.
+const CHUNK_PROBE: &[u8] = b"0";
+/// An empty comment line.
+const EVENT_STREAM_PROBE: &[u8] = b":\n";
 
 /// Lets one request through, and withholds what follows it unless the service switches protocols.
 /// It also withholds a response's head until that is complete, so a failure can still get a status.
@@ -29,6 +33,10 @@ pub struct Exchange {
     pub(super) response: Response,
     /// The final status is 300 or above, so the client does not take its upload for accepted.
     pub(crate) is_refused: bool,
+    /// The body is `text/event-stream`, without a length or a coding.
+    is_event_stream: bool,
+    /// The body so far does not end with a line break.
+    is_inside_line: bool,
     pub(crate) half_close: HalfClose,
     /// What the client dialled before its first request.
     pub(super) destination: Box<Destination>,
@@ -71,6 +79,8 @@ impl Exchange {
             request,
             response,
             is_refused: false,
+            is_event_stream: false,
+            is_inside_line: false,
             half_close,
             destination,
             http2: None,
@@ -168,8 +178,8 @@ impl Exchange {
             self.response = match head.kind {
                 ResponseKind::Interim => Response::await_head(),
                 ResponseKind::Upgrade => Response::Upgraded,
-                ResponseKind::Final { body, is_persistent, is_refusal } => {
-                    self.is_refused = is_refusal;
+                ResponseKind::Final { body, is_persistent, is_refusal, is_event_stream } => {
+                    (self.is_refused, self.is_event_stream) = (is_refusal, is_event_stream);
                     self.request.framing.is_persistent &= is_persistent;
                     Response::Body(body)
                 }
@@ -179,7 +189,9 @@ impl Exchange {
             Response::Body(body) => body.consume_bytes(data).map_err(|_| "a chunk is malformed")?,
             _ => data.len(),
         };
-        Ok(data.split_off(..body_len).unwrap_or_default())
+        let body = data.split_off(..body_len).unwrap_or_default();
+        self.is_inside_line = body.last().map_or(self.is_inside_line, |&byte| byte != b'\n');
+        Ok(body)
     }
 
     /// Returns the start of the response ahead of time, unless the client has any of it.
@@ -193,6 +205,12 @@ impl Exchange {
     /// Returns whether the next byte of the response starts the size of a chunk.
     pub(crate) fn is_between_chunks(&self) -> bool {
         matches!(&self.response, Response::Body(body) if *body == Body::CHUNKED)
+    }
+
+    /// Returns bytes that the client ignores at this point of the body, if there are any.
+    pub(crate) fn find_body_probe(&self) -> Option<&'static [u8]> {
+        let comment = (self.is_event_stream && !self.is_inside_line).then_some(EVENT_STREAM_PROBE);
+        self.is_between_chunks().then_some(CHUNK_PROBE).or(comment)
     }
 
     /// Returns whether the response has not begun, or has a known length.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use httlib_huffman::DecoderSpeed;
 use serde::{Deserialize, Serialize};
 
-const DEFAULT_TABLE_SIZE: usize = 4096;
+pub(super) const DEFAULT_TABLE_SIZE: usize = 4096;
 const MAX_TABLE_SIZE: usize = 1 << 20;
 /// What a field counts besides its name and value.
 const FIELD_OVERHEAD: usize = 32;
@@ -112,22 +112,34 @@ impl Decoder {
 /// Encodes `fields` as literals, which a decoder reads whatever its dynamic table contains.
 pub(super) fn encode_literals(fields: &[Field]) -> Vec<u8> {
     // A table size of 0 satisfies every `SETTINGS_HEADER_TABLE_SIZE`.
-    let mut block = vec![0x20];
+    let mut block = encode_size_update(0);
     for (name, value) in fields {
         block.push(0);
         for text in [name, value] {
-            block.push(text.len().min(0x7f) as u8);
-            if let Some(mut remainder) = text.len().checked_sub(0x7f) {
-                while remainder > 0x7f {
-                    block.push(remainder as u8 | 0x80);
-                    remainder >>= 7;
-                }
-                block.push(remainder as u8);
-            }
+            append_integer(&mut block, 0, 7, text.len());
             block.extend(text);
         }
     }
     block
+}
+
+/// Encodes the instruction that sets the size of the dynamic table.
+pub(super) fn encode_size_update(size: usize) -> Vec<u8> {
+    let mut block = Vec::new();
+    append_integer(&mut block, 0x20, 5, size);
+    block
+}
+
+fn append_integer(block: &mut Vec<u8>, flags: u8, prefix_bits: u32, value: usize) {
+    let mask = (1 << prefix_bits) - 1;
+    block.push(flags | value.min(mask) as u8);
+    if let Some(mut remainder) = value.checked_sub(mask) {
+        while remainder > 0x7f {
+            block.push(remainder as u8 | 0x80);
+            remainder >>= 7;
+        }
+        block.push(remainder as u8);
+    }
 }
 
 fn get_field_size((name, value): &Field) -> usize {

@@ -13,7 +13,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use splice_proto::id::ServiceId;
 
-use super::hpack::{Decoder, Field, MAX_BLOCK_LEN, encode_literals};
+use super::hpack::{
+    DEFAULT_TABLE_SIZE, Decoder, Field, MAX_BLOCK_LEN, encode_literals, encode_size_update,
+};
 use crate::{Destination, Directory, relay::ClientSocket};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -30,6 +32,7 @@ pub(super) const MISDIRECTED_BLOCK: &[u8] = b"\x08\x03421";
 pub(super) const DATA: u8 = 0;
 pub(super) const HEADERS: u8 = 1;
 pub(super) const RST_STREAM: u8 = 3;
+pub(super) const SETTINGS: u8 = 4;
 pub(super) const PUSH_PROMISE: u8 = 5;
 pub(super) const WINDOW_UPDATE: u8 = 8;
 pub(super) const CONTINUATION: u8 = 9;
@@ -39,6 +42,7 @@ pub(super) const END_HEADERS: u8 = 0x04;
 const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_LEN: usize = 5;
+const HEADER_TABLE_SIZE_SETTING: [u8; 2] = [0, 1];
 
 pub(crate) struct Http2Filter {
     pub(super) directory: Arc<Directory>,
@@ -69,6 +73,8 @@ pub(super) struct Http2State {
     /// The length of the dropped DATA frames whose credit is not in `replies` yet.
     dropped_len: u32,
     output: OutputPosition,
+    /// The client's `SETTINGS_HEADER_TABLE_SIZE`, if it is below the default.
+    reduced_table_size: Option<usize>,
 }
 
 /// Where the service's output is, as far as the socket has accepted it.
@@ -180,7 +186,14 @@ impl Http2Filter {
                 if header.kind == HEADERS {
                     return self.parse_block(input, header, destination, accepted);
                 }
-                state.remaining_len = FRAME_HEADER_LEN + header.payload_len;
+                let frame_len = FRAME_HEADER_LEN + header.payload_len;
+                if header.kind == SETTINGS && header.payload_len <= MAX_PAYLOAD_LEN {
+                    let Some(payload) = input.get(FRAME_HEADER_LEN..frame_len) else {
+                        return Ok(None);
+                    };
+                    state.apply_settings(payload);
+                }
+                state.remaining_len = frame_len;
                 state.is_dropping = state.refused_streams.binary_search(&header.stream_id).is_ok();
                 if state.is_dropping && header.kind == DATA {
                     state.dropped_len = state.dropped_len.saturating_add(header.payload_len as u32);
@@ -279,12 +292,25 @@ impl Http2State {
         Some((priority, self.decoder.decode_block(&block)?))
     }
 
+    fn apply_settings(&mut self, payload: &[u8]) {
+        for &[high, low, ref value @ ..] in payload.as_chunks::<6>().0 {
+            if [high, low] == HEADER_TABLE_SIZE_SETTING {
+                let size = u32::from_be_bytes(*value) as usize;
+                self.reduced_table_size = (size < DEFAULT_TABLE_SIZE).then_some(size);
+            }
+        }
+    }
+
     fn refuse_stream(&mut self, id: u32, is_ended: bool) -> io::Result<()> {
         if self.refused_streams.len() >= MAX_REFUSED_COUNT {
             return Err(create_error("too many HTTP/2 requests name another service"));
         }
         self.refused_streams.push(id);
-        append_frame(&mut self.replies, HEADERS, END_STREAM | END_HEADERS, id, MISDIRECTED_BLOCK);
+        // The first block after a reduction must confirm it (RFC 7541, section 4.2). The service's
+        // table is no larger, so the client keeps every entry that the service refers to.
+        let mut block = self.reduced_table_size.map(encode_size_update).unwrap_or_default();
+        block.extend(MISDIRECTED_BLOCK);
+        append_frame(&mut self.replies, HEADERS, END_STREAM | END_HEADERS, id, &block);
         if !is_ended {
             // NO_ERROR stops the upload, and leaves the response valid (RFC 9113, section 8.1).
             append_frame(&mut self.replies, RST_STREAM, 0, id, &[0; 4]);

@@ -13,8 +13,6 @@ use crate::{
     test_support::create_service,
 };
 
-const SETTINGS: u8 = 4;
-
 /// Reads and writes at most `step_len` bytes at a time.
 struct MemorySocket {
     input: Vec<u8>,
@@ -148,6 +146,20 @@ fn request_for_another_service_gets_status_421_between_the_frames_of_the_service
     for step_len in [1, 2, 7, 1000] {
         let result = relay_connection(input.concat(), output.split_at(12).into(), step_len);
         assert_eq!(result.unwrap(), [expected_input.concat(), expected_output.concat()]);
+    }
+}
+
+#[test]
+fn status_421_confirms_a_reduced_header_table() {
+    let last = END_STREAM | END_HEADERS;
+    for (size, update) in [(0, &b"\x20"[..]), (1337, b"\x3f\x9a\x0a"), (4096, b""), (65536, b"")] {
+        let payload = [&[0, 3, 0, 0, 0, 9, 0, 1], &u32::to_be_bytes(size)[..]].concat();
+        let start = [PREFACE, &encode_frame(SETTINGS, 0, 0, &payload)].concat();
+        let input = [start.clone(), encode_frame(HEADERS, last, 1, b"\x41\x06b.test")].concat();
+        let settings = encode_frame(SETTINGS, 0, 0, b"");
+        let response = encode_frame(HEADERS, last, 1, &[update, MISDIRECTED_BLOCK].concat());
+        let result = relay_connection(input, [&settings, &settings], 1);
+        assert_eq!(result.unwrap(), [start, [&settings[..], &response, &settings].concat()]);
     }
 }
 

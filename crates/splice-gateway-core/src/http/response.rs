@@ -16,7 +16,7 @@ pub(super) struct ResponseHead {
 pub(super) enum ResponseKind {
     Interim,
     Upgrade,
-    Final { body: Body, is_persistent: bool, is_refusal: bool },
+    Final { body: Body, is_persistent: bool, is_refusal: bool, is_event_stream: bool },
 }
 
 impl HeadBuffer {
@@ -78,11 +78,20 @@ impl HeadBuffer {
                 (is_persistent, is_changed) = (false, true);
             }
             let is_refusal = response.code >= Some(300);
-            kind = ResponseKind::Final { body, is_persistent, is_refusal };
+            let is_event_stream =
+                body == Body::UntilClose && !has_coding && is_plain_event_stream(&headers);
+            kind = ResponseKind::Final { body, is_persistent, is_refusal, is_event_stream };
         }
         let bytes = if is_changed { encode_head(received, &headers) } else { received.to_vec() };
         Ok(Some(ResponseHead { received_len: received.len(), bytes, kind }))
     }
+}
+
+fn is_plain_event_stream(headers: &[Header]) -> bool {
+    let content_type = list_values(headers, "content-type").next().unwrap_or_default();
+    let media_type = content_type.split(|&byte| byte == b';').next().unwrap_or_default();
+    media_type.trim_ascii().eq_ignore_ascii_case(b"text/event-stream")
+        && list_values(headers, "content-encoding").next().is_none()
 }
 
 fn remove_headers(headers: &mut Vec<Header>, names: &[&str]) {

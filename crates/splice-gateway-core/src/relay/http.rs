@@ -10,9 +10,6 @@ use crate::{
     http::{Exchange, ExchangeSocket, HalfClose, Rejection},
 };
 
-/// A leading zero, which does not change the size of the next chunk.
-const CHUNK_PROBE: &[u8] = b"0";
-
 impl TcpRelay {
     /// Returns what a client that is closed for `reason` gets in place of a reset, if anything.
     pub fn take_failure_response(&mut self, reason: CloseReason) -> Option<Vec<u8>> {
@@ -54,7 +51,7 @@ impl TcpRelay {
             Output::Aborted(_) if exchange.is_refused && exchange.is_response_complete() => {
                 (self.relay.input, self.relay.output) = (Input::Stopped, Output::Finishing);
             }
-            // A client would take `CHUNK_PROBE` and a FIN for the last chunk.
+            // A client would take the probe's zero and a FIN for the last chunk.
             Output::Finishing
                 if exchange.half_close == HalfClose::Probed && exchange.is_between_chunks() =>
             {
@@ -114,7 +111,7 @@ impl TcpRelay {
             let has_output = progress.relayed_len > 0 || self.relay.backlog.is_some();
             let probe = exchange.take_probe().or_else(|| {
                 let is_due = core.check_linger_timeout(key, Linger::BeforeHalfClose, has_output);
-                (is_due && exchange.is_between_chunks()).then_some(CHUNK_PROBE)
+                exchange.find_body_probe().filter(|_| is_due)
             });
             if let Some(probe) = probe {
                 self.relay.push_backlog(probe);

@@ -26,7 +26,8 @@ const H3_REQUEST_REJECTED: VarInt = VarInt::from_u32(0x10b);
 const MISDIRECTED_RESPONSE: &[u8] = &[1, 4, 0, 0, 0xff, 6];
 /// Limit on the decoder. The heads may always take as much, and more within the budget.
 const BASE_LEN: usize = 32 << 10;
-const MAX_HEADS_LEN: usize = 512 << 10;
+/// Limit on one head. A connection's heads together may take this, or a quarter of the pool.
+const MAX_HEAD_LEN: usize = 512 << 10;
 /// Each side's control and encoder streams are among its first unidirectional streams.
 const OBSERVED_STREAM_COUNT: u64 = 8;
 const MAX_RESERVED_FRAME_COUNT: usize = 8;
@@ -48,6 +49,7 @@ pub(super) struct Http3Filter {
     accepted_heads: BTreeMap<StreamId, Vec<u8>>,
     accepted_ids: VecDeque<StreamId>,
     reservation: Reservation,
+    max_heads_len: usize,
 }
 
 enum Head<'a> {
@@ -76,6 +78,7 @@ impl Http3Filter {
             accepted_heads: BTreeMap::new(),
             accepted_ids: VecDeque::new(),
             reservation: resources.buffer_pool.create_reservation(),
+            max_heads_len: MAX_HEAD_LEN.max(resources.buffer_pool.limit() / 4),
         }
     }
 
@@ -121,7 +124,9 @@ impl Http3Filter {
                 (Head::Incomplete(missing_len), _) => {
                     let (previous_len, mut has_space) = (head.len(), true);
                     let end = quic.read_stream(id, missing_len, |data| {
-                        has_space = has_space && self.reserve_bytes(data.len());
+                        has_space = has_space
+                            && head.len() + data.len() <= MAX_HEAD_LEN
+                            && self.reserve_bytes(data.len());
                         head.extend(data.iter().filter(|_| has_space));
                     });
                     if end.is_some() || !has_space {
@@ -189,7 +194,7 @@ impl Http3Filter {
         if total_len <= BASE_LEN {
             self.reservation.grow(len);
         }
-        total_len <= BASE_LEN || (total_len <= MAX_HEADS_LEN && self.reservation.try_grow(len))
+        total_len <= BASE_LEN || (total_len <= self.max_heads_len && self.reservation.try_grow(len))
     }
 }
 

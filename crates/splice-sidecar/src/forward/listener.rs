@@ -31,35 +31,27 @@ pub(super) struct ListenerCheck {
     child_pid: i32,
     /// The sockets that listened at the last check. The child or its descendants own them all.
     inodes: HashSet<Inode>,
-    is_loopback_only: bool,
 }
 
 impl ListenerCheck {
     pub fn new(address: SocketAddr, child_pid: i32) -> Self {
-        Self { address, child_pid, inodes: HashSet::new(), is_loopback_only: false }
+        Self { address, child_pid, inodes: HashSet::new() }
     }
 
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
-    /// Returns whether no listener of the last check had the unspecified address.
-    pub fn is_loopback_only(&self) -> bool {
-        self.is_loopback_only
-    }
-
     /// Returns whether the child listens on the address, and fails if another process does.
     pub fn refresh(&mut self) -> Result<bool> {
         let previous = std::mem::take(&mut self.inodes);
-        let (current, has_wildcard) =
-            list_listeners(self.address).context("cannot list listening sockets")?;
+        let current = list_listeners(self.address).context("cannot list listening sockets")?;
         ensure!(
             current.is_subset(&previous) || current.is_subset(&list_owned_sockets(self.child_pid)?),
             "a process outside the service listens on {}",
             self.address
         );
         self.inodes = current;
-        self.is_loopback_only = !has_wildcard;
         Ok(!self.inodes.is_empty())
     }
 
@@ -76,11 +68,11 @@ impl ListenerCheck {
     }
 }
 
-/// Returns the sockets that may accept a connection to `address`, and whether one has every address.
-fn list_listeners(address: SocketAddr) -> Result<(HashSet<Inode>, bool)> {
+/// Returns the sockets that may accept a connection to `address`.
+fn list_listeners(address: SocketAddr) -> Result<HashSet<Inode>> {
     let mut socket =
         Socket::new(i32::from(AF_NETLINK).into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
-    let (mut inodes, mut has_wildcard) = (HashSet::new(), false);
+    let mut inodes = HashSet::new();
     for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
         let request = InetRequest {
             family,
@@ -93,11 +85,10 @@ fn list_listeners(address: SocketAddr) -> Result<(HashSet<Inode>, bool)> {
             let ip = bound.ip().to_canonical();
             if bound.port() == address.port() && (ip.is_unspecified() || ip == address.ip()) {
                 inodes.insert(inode);
-                has_wildcard |= ip.is_unspecified();
             }
         }
     }
-    Ok((inodes, has_wildcard))
+    Ok(inodes)
 }
 
 /// Unlike `/proc/net/tcp`, this does not walk the host's established connections.

@@ -85,7 +85,8 @@ impl Forwarder {
             let message = format!("RLIMIT_NOFILE allows only {} connections", self.max_relay_count);
             return Err(io::Error::other(message));
         }
-        let source = (!self.listener.is_loopback_only()).then_some(&self.source);
+        // A server takes the client's address from the header only if it trusts the sender.
+        let source = (!self.has_proxy_header).then_some(&self.source);
         let header = context.stream_info(stream).filter(|_| self.has_proxy_header).map(|info| {
             proxy_header::encode_header(info.client.client_address, info.client.public_address)
         });

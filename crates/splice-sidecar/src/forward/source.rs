@@ -1,6 +1,6 @@
-//! Selects the source address of the connections to a server that listens on every address.
+//! Selects the source address of the connections to the server.
 //!
-//! Such a server tells local clients from remote ones by their address, and may trust loopback.
+//! A server tells local clients from remote ones by their address, and may trust loopback.
 
 use std::{
     io,
