@@ -94,6 +94,7 @@ def test_failed_shutdown_after_a_move_unwinds_no_endpoint(tmp_path: Path) -> Non
     [
         ("/run_statements", "jobs.put('job')", "the state of its SimpleQueue cannot move"),
         ("/run_statements", "add_line()", "the cached results of `get_room`"),
+        ("/run_statements", "asyncio.create_task(remind_later())", "remind_later is unfinished"),
         ("/show_id", "", "variable `client_id`"),
         ("/count_in_session", "", "variable `session.tally.count`"),
     ],

@@ -20,6 +20,8 @@ from test_asgi import create_tester, serve_endpoint
 from test_asgi_restarts import LONG_DELAY_S, Endpoint
 
 Worker = Callable[[asyncio.Queue[Any]], Coroutine[Any, Any, None]]
+# What the loops of all instances have done, in order.
+STEP_EVENTS: list[str] = []
 
 
 def serve_with_worker(endpoint: Endpoint, worker: Worker) -> ServiceTester:
@@ -250,9 +252,10 @@ def test_startup_and_shutdown_may_wait_for_a_lifespan_loop() -> None:
         yield
         is_stopping.set()
         await asyncio.gather(task, record_shutdown())
+        events.append("joined")
 
     with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
-        assert events == ["shutdown"]
+        assert events == ["shutdown", "joined"]
 
 
 def test_move_waits_for_a_long_poll_that_has_taken_an_item() -> None:
@@ -291,3 +294,97 @@ def test_startup_may_feed_its_worker_through_a_bounded_queue() -> None:
 
     with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
         assert loaded_items[:5] == list(range(5))
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.05])
+def test_startup_may_sleep_for_the_first_result_of_a_loop(delay_s: float) -> None:
+    first_results, inactive_steps = [], []
+
+    async def refresh_token(tokens: dict[str, int]) -> None:
+        while True:
+            tokens["current"] = tokens.get("current", 0) + 1
+            await asyncio.sleep(0.001)
+
+    async def pay_rounds() -> None:
+        while True:
+            inactive_steps.extend([] if asgi.get_context().is_active else ["payment"])
+            await asyncio.sleep(0.001)
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
+        results: dict[str, int] = {}
+        tasks = [asyncio.create_task(it) for it in (refresh_token(results), pay_rounds())]
+        await asyncio.sleep(delay_s)
+        first_results.append(results.get("current"))
+        yield
+        for task in tasks:
+            task.cancel()
+
+    with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
+        assert (first_results, inactive_steps) == ([1, 1], [])
+
+
+def run_step() -> None:
+    STEP_EVENTS.append("call")
+    time.sleep(0.02)
+
+
+async def repeat_to_thread() -> None:
+    while True:
+        await asyncio.to_thread(run_step)
+        STEP_EVENTS.append("step")
+
+
+async def repeat_in_executor() -> None:
+    while True:
+        await asyncio.get_running_loop().run_in_executor(None, run_step)
+        STEP_EVENTS.append("step")
+
+
+async def repeat_in_anyio_thread() -> None:
+    while True:
+        await anyio.to_thread.run_sync(run_step)
+        STEP_EVENTS.append("step")
+
+
+async def repeat_after_sleep() -> None:
+    while True:
+        await asyncio.sleep(0.02)
+        STEP_EVENTS.extend(["call", "step"])
+
+
+async def repeat_under_shield() -> None:
+    await asyncio.shield(repeat_after_sleep())
+
+
+async def wait_for_step(websocket: WebSocket) -> None:
+    await websocket.accept()
+    async for text in websocket.iter_text():
+        event_count = len(STEP_EVENTS)
+        while len(STEP_EVENTS) < event_count + 4:
+            await asyncio.sleep(0.01)
+        await websocket.send_text(text)
+
+
+@pytest.mark.parametrize(
+    "run_loop", [repeat_to_thread, repeat_in_executor, repeat_in_anyio_thread, repeat_under_shield]
+)
+def test_periodic_work_moves_between_its_iterations(run_loop: Any) -> None:
+    STEP_EVENTS.clear()
+    with serve_with_worker(wait_for_step, lambda _: run_loop()) as tester:
+        tester.send_message(client := tester.connect_websocket(), "a")
+        events = list(STEP_EVENTS)
+    assert client.messages == ["a"]
+    assert events == (["call", "step"] * len(events))[: len(events)]
+
+
+def test_loop_that_reads_a_feed_on_a_thread_refuses_the_move() -> None:
+    async def read_clock(queue: asyncio.Queue[str]) -> None:
+        await queue.get()
+        while True:
+            STEP_EVENTS[:] = [await asyncio.to_thread(time.ctime)]
+
+    with serve_with_worker(queue_messages, read_clock) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match="read_clock, which waits for input from outside"):
+            tester.send_message(client, "start")

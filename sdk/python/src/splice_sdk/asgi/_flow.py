@@ -30,6 +30,10 @@ IDENTIFIER_NAMES = {"uuid1", "uuid4", "uuid7", "token_hex", "token_urlsafe", "id
 CLOCK_NAMES = {"time", "time_ns", "monotonic", "perf_counter", "now", "utcnow"}
 LOGGING_NAMES = {"print", "debug", "info", "warning", "error", "exception", "log"}
 REMOVAL_NAMES = {"pop", "popleft", "popitem", "get_nowait", "heappop"}
+# A restart may repeat a call of one of these.
+PURE_NAMES = {"get_running_loop", "get_event_loop", "partial", "is_set"} | LOGGING_NAMES
+CALL_OPNAMES = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
+AWAIT_END_PREFIXES = ("RESUME", "JUMP_BACKWARD_NO_INTERRUPT", "END_SEND")
 
 
 class Await(NamedTuple):
@@ -190,13 +194,16 @@ class Graph:
         is_removal = it.opcode in dis.hasname and it.argval in REMOVAL_NAMES
         return is_removal or it.opname in STATE_OPNAMES
 
-    def splits_step(self, position: int, loop: set[int]) -> bool:
-        heads = [
+    def list_loop_heads(self, position: int, loop: Iterable[int]) -> list[int]:
+        return [
             target
             for index in loop
             for target in self.successors[index]
             if target <= position < index and "NO_INTERRUPT" not in self.instructions[index].opname
         ]
+
+    def splits_step(self, position: int, loop: set[int]) -> bool:
+        heads = self.list_loop_heads(position, loop)
         awaits = {index for index, it in enumerate(self.instructions) if it.opname == "YIELD_VALUE"}
         later = self.find_reachable(position, self.list_forward_edges) & awaits - {position}
         later = later & loop if heads else later
@@ -214,14 +221,40 @@ class Graph:
 build_graph = functools.cache(Graph)
 
 
-@functools.cache
-def analyze_await(code: CodeType, offset: int) -> Await:
-    graph = build_graph(code)
-    position = max(
+def find_await_index(code: CodeType, offset: int) -> int:
+    return max(
         index
-        for index, it in enumerate(graph.instructions)
+        for index, it in enumerate(build_graph(code).instructions)
         if it.offset <= offset and (it.opname == "YIELD_VALUE" or index == 0)
     )
+
+
+@functools.cache
+def starts_iteration(code: CodeType, offset: int) -> bool:
+    """Return whether nothing with an effect precedes an await in its loop, or else its function."""
+    graph, position = build_graph(code), find_await_index(code, offset)
+    head = max(graph.list_loop_heads(position, range(len(graph.instructions))), default=0)
+    earlier = graph.instructions[head:position]
+    if any(it.opname in ("YIELD_VALUE", *STATE_OPNAMES) for it in earlier):
+        return False
+    call_count = sum(it.opname in CALL_OPNAMES for it in earlier)
+    call_count -= sum(it.opcode in dis.hasname and it.argval in PURE_NAMES for it in earlier)
+    variables = (graph.list_variables(it, LOAD_PREFIXES) for it in range(head, position))
+    changing_names = analyze_await(code, offset).loop_stored_names
+    return call_count <= 1 and all(map(changing_names.isdisjoint, variables))
+
+
+@functools.cache
+def discards_result(code: CodeType, offset: int) -> bool:
+    """A function that returns the result of an await leaves the answer to its caller."""
+    later = build_graph(code).instructions[find_await_index(code, offset) + 1 :]
+    opnames = (it.opname for it in later if not it.opname.startswith(AWAIT_END_PREFIXES))
+    return next(opnames) in ("POP_TOP", "RETURN_VALUE")
+
+
+@functools.cache
+def analyze_await(code: CodeType, offset: int) -> Await:
+    graph, position = build_graph(code), find_await_index(code, offset)
     later = graph.find_reachable(position, graph.list_edges)
     predecessors = defaultdict(list)
     for index in later:

@@ -24,7 +24,7 @@ class Lifespan(HostedOwner):
 
     async def run_startup(self) -> None:
         self._task = self.start_task(self._run_application())
-        self.host.tasks.is_starting = True
+        self.host.tasks.is_starting, self.host.tasks.startup_task = True, self._task
         self.host.tasks.set_running(False)
         self.host.loop.call_soon(self._gate_background_tasks, None, 0)
         await self._run_phase("lifespan.startup")
@@ -36,6 +36,8 @@ class Lifespan(HostedOwner):
             poll_count = poll_count + 1 if future is last_future else 0
             is_stalled = poll_count * POLL_INTERVAL_S > STALL_TIMEOUT_S
             tasks.set_running(is_stalled or tasks.needs_background_tasks(self._task))
+            if poll_count == 0:
+                tasks.recheck_gates()
             self.host.loop.call_later(
                 POLL_INTERVAL_S, self._gate_background_tasks, future, poll_count
             )

@@ -189,9 +189,12 @@ class AsgiService(Service):
         if instance.is_move_forced or slow_holds - set(list_holds(instance, DRAIN_TIMEOUT_S)):
             instance.withholds_input = True
             await wait_for_current_holds(instance)
+        if self._host.tasks.start_deferring_calls():
+            await wait_for_current_holds(instance)
 
     async def handle_freeze(self) -> None:
         self._holds_requests = True
+        self._host.tasks.start_deferring_calls()
         await self._check_feeds()
         await self._wait_for_polled_queues()
         for websocket in self._websockets.values():

@@ -61,6 +61,13 @@ class TaskRecord:
     # starts no further one in the pause.
     has_long_steps: bool = False
     is_between_steps: bool = False
+    # It has slept in its loop, and it has also run that loop's body once.
+    has_slept: bool = False
+    has_iterated: bool = False
+    # An iteration of its loop has started with a call on a thread.
+    repeats_thread_call: bool = False
+    # The function that submits such a call, and the future that the task has got for it.
+    deferred_call: tuple[Callable[[], Any], "asyncio.Future[Any]"] | None = None
     # The adapter has cancelled it after a move.
     is_abandoned: bool = False
     was_cancelled: bool = False

@@ -17,7 +17,10 @@ from .._state import Hold, InstanceState
 from ._callbacks import list_callbacks, track_timers
 from ._code import find_application_code, is_inside_for_loop, list_frames
 from ._feeds import Feeds, find_callback_code
+from ._flow import starts_iteration
+from ._startup_reads import is_result_read
 from ._task_record import TaskRecord
+from ._thread_calls import defer_thread_calls, find_idle_frames, submit_deferred_call
 from ._waits import (
     Wait,
     classify_wait,
@@ -34,6 +37,8 @@ from ._waits import (
 MAX_AWAITED_AGE_S = DRAIN_TIMEOUT_S - 0.5
 # A library's task tells nobody of its steps, so a task that awaits one is checked this often.
 RECHECK_INTERVAL_S = 0.02
+# Outside a move, a loop's call on a thread has a hold only from this age, for `splice status`.
+SLOW_THREAD_CALL_S = 1
 
 
 @dataclass
@@ -62,17 +67,36 @@ class Tasks:
         self.is_running = True
         # The lifespan's startup runs, or this process has taken the snapshot of a move.
         self.is_starting = self.has_snapshot = False
+        self.startup_task: asyncio.Task[Any] | None = None
+        # From the drain on, a loop of thread calls starts no further one.
+        self.defers_thread_calls = False
         self._resumed = asyncio.Event()
         self._pause_ended = asyncio.Event()
         install_task_factory()
         track_timers(asyncio.get_running_loop())
+        defer_thread_calls(self._find_deferring_record)
 
     def set_running(self, is_running: bool) -> None:
         self.is_running = is_running
         self.has_snapshot &= not is_running
         (self._resumed.set if is_running else self._resumed.clear)()
 
+    def recheck_gates(self) -> None:
+        if not self._resumed.is_set():
+            self._resumed.set()
+            self._resumed.clear()
+
+    def start_deferring_calls(self) -> bool:
+        """Hold the move for each running call of a loop. Return whether such a loop exists."""
+        loops = {task: it for task, it in self.records.items() if it.repeats_thread_call}
+        for task, record in () if self.defers_thread_calls else loops.items():
+            if record.future and not record.future.done():
+                self.update_hold(task.get_coro(), record)
+        self.defers_thread_calls = True
+        return bool(loops)
+
     def end_pause(self) -> None:
+        self.defers_thread_calls = False
         self._pause_ended.set()
         self._pause_ended.clear()
 
@@ -233,7 +257,7 @@ class Tasks:
         error: BaseException | None = None
         while True:
             while (record.is_tracked or self.has_snapshot) and (
-                event := self._find_gate(record, error)
+                event := self._find_gate(coroutine, record, error)
             ):
                 try:
                     yield from event.wait().__await__()
@@ -243,8 +267,11 @@ class Tasks:
                 record.end_item_wait(error)
             try:
                 future = coroutine.throw(error) if error else coroutine.send(None)
-            except StopIteration as end:
-                return end.value
+            except BaseException as end:
+                submit_deferred_call(record)
+                if isinstance(end, StopIteration):
+                    return end.value
+                raise
             record.future = None if type(future) is Delegation else future
             if record.is_tracked:
                 self.update_hold(coroutine, record)
@@ -253,17 +280,58 @@ class Tasks:
                 if type(future) is Delegation:
                     yield from self.drive_coroutine(future.coroutine, record)
                 else:
+                    if record.is_loop and (record.wait is Wait.WORK or self._may_be_call(record)):
+                        yield from self._pause_before_thread_call(coroutine, record)
                     yield future
             except GeneratorExit:
                 raise
             except BaseException as thrown:
                 error = thrown
 
-    def _find_gate(self, record: TaskRecord, error: BaseException | None) -> asyncio.Event | None:
+    @staticmethod
+    def _may_be_call(record: TaskRecord) -> bool:
+        return record.future is None or record.deferred_call is not None
+
+    def _find_deferring_record(self) -> TaskRecord | None:
+        task = asyncio.current_task() if self.defers_thread_calls else None
+        record = self.records.get(task) if task else None
+        return record if record and record.repeats_thread_call else None
+
+    def _pause_before_thread_call(
+        self, coroutine: object, record: TaskRecord
+    ) -> Generator[Any, Any, None]:
+        """End the hold of the last iteration, and in a move delay the next one."""
+        frames = find_idle_frames(list_frames(coroutine), record)
+        if not frames and not record.deferred_call:
+            return
+        record.wait = Wait.SLEEP
+        if frames and not record.should_hold(frames):
+            record.repeats_thread_call = True
+            record.hold.release()
+            if record.recheck_timer:
+                record.recheck_timer.cancel()
+            if not self.defers_thread_calls:
+                # Else such a loop would never be idle. `start_deferring_calls` takes the hold.
+                record.recheck_timer = asyncio.get_running_loop().call_later(
+                    SLOW_THREAD_CALL_S, self.update_hold, coroutine, record
+                )
+                return
+            try:
+                while self.defers_thread_calls and self._may_be_call(record):
+                    yield from self._pause_ended.wait().__await__()
+            except asyncio.CancelledError:
+                record.deferred_call = None
+                raise
+        submit_deferred_call(record)
+        self.update_hold(coroutine, record)
+
+    def _find_gate(
+        self, coroutine: object, record: TaskRecord, error: BaseException | None
+    ) -> asyncio.Event | None:
         """Return the event that the task must wait for before its next step, if there is one."""
         task = asyncio.current_task()
         if not self.is_running and task and not self._may_run(task, record):
-            return self._resumed
+            return None if self._is_awaited_by_startup(coroutine, record) else self._resumed
         is_pausing = self._instance.withholds_input and not self._instance.has_stopped
         is_due = record.is_tracked and record.is_between_steps and record.has_long_steps
         if is_pausing and is_due and not error:
@@ -286,6 +354,15 @@ class Tasks:
         # A restarted endpoint may need its tasks to reach `receive`.
         return owner.stream != 0 and owner.is_starting and owner.is_recovered
 
+    def _is_awaited_by_startup(self, coroutine: object, record: TaskRecord) -> bool:
+        """Return whether the startup sleeps before it reads the result of a first iteration."""
+        if record.has_iterated or not (self.is_starting and self.startup_task):
+            return False
+        frames = list_frames(self.startup_task.get_coro())
+        # `sleep(0)` has a further frame.
+        is_asleep = any(is_sleeping([it]) for it in frames[-2:])
+        return is_asleep and is_result_read(frames, list_frames(coroutine))
+
     def update_hold(self, coroutine: object, record: TaskRecord, recheck_count: int = 0) -> None:
         if record.recheck_timer:
             record.recheck_timer.cancel()
@@ -294,6 +371,9 @@ class Tasks:
         record.wait = classify_wait(frames, record.future, self._classify_child)
         is_held = record.should_hold(frames)
         record.is_between_steps = not is_held and is_sleeping(frames)
+        if self.is_starting and is_sleeping(frames) and is_in_loop(frames):
+            is_first_await = starts_iteration(frames[-2].f_code, frames[-2].f_lasti)
+            record.has_iterated, record.has_slept = record.has_slept or not is_first_await, True
         record.children = list_awaited_futures(frames, record.future)
         has_children = bool(record.children)
         if record.is_in_setup:

@@ -51,6 +51,8 @@ def classify_wait(
     """`future` is what `frames` have yielded. `find_wait` classifies a task that they await."""
     if has_moving_input(frames):
         return Wait.MESSAGE
+    if future is not None and is_in_anyio_thread_call(frames):
+        return Wait.WORK  # anyio may wait for a plain future, which its thread sets.
     if children := list_awaited_futures(frames, future):
         waits = (
             find_wait(it) if isinstance(it, asyncio.Task) else classify_wait([], it, find_wait)
@@ -69,11 +71,15 @@ def classify_wait(
         return Wait.ITEM
     if code in EVENT_CODES or "TaskGroup.__aexit__" in names:
         return Wait.EVENT
-    # The future of `shield` or `run_in_executor` has a callback that passes its cancellation on.
-    callback_names = (getattr(it, "__qualname__", "") for it, _ in future._callbacks or ())
-    is_plain = not any(it.startswith(("shield.", "_chain_future.")) for it in callback_names)
+    is_plain = not list_done_callbacks(future, "_chain_future.")
     is_own = not code or is_application_file(code.co_filename) or code.co_name == "wait_for"
     return Wait.EVENT if is_plain and is_own else Wait.WORK
+
+
+def list_done_callbacks(future: Any, prefix: str) -> list[Any]:
+    """The future of `shield` or `run_in_executor` has a callback that passes cancellation on."""
+    callbacks = (it for it, _ in getattr(future, "_callbacks", None) or ())
+    return [it for it in callbacks if getattr(it, "__qualname__", "").startswith(prefix)]
 
 
 def get_awaited_future(task: "asyncio.Task[Any]") -> Any:
@@ -120,6 +126,10 @@ def has_endless_loop(code: CodeType) -> bool:
         for it in build_graph(code).instructions
         if it.opname == "YIELD_VALUE"
     )
+
+
+def is_in_anyio_thread_call(frames: list[FrameType]) -> bool:
+    return any(it.f_code.co_name == THREAD_WAIT_NAME for it in frames)
 
 
 def is_sleeping(frames: list[FrameType]) -> bool:
@@ -175,7 +185,7 @@ def find_unfinished_work(frames: list[FrameType], uses_call: bool, has_state: bo
 
 
 def list_awaited_futures(frames: list[FrameType], future: Any) -> list[Any]:
-    """Return those of `gather` or `wait`, an awaited task, or that of Python 3.11's `wait_for`."""
+    """Return the awaited task, or those of `gather`, `wait`, `shield` or 3.11's `wait_for`."""
     if isinstance(future, asyncio.Task):
         return [future]
     if frames and frames[-1].f_code.co_name in ("wait_for", "_wait"):
@@ -183,6 +193,8 @@ def list_awaited_futures(frames: list[FrameType], future: Any) -> list[Any]:
         futures = list(filter(asyncio.isfuture, variables.get("fs") or [variables.get("fut")]))
         if futures and frames[-1].f_globals["__name__"] == "asyncio.tasks":
             return futures
+    for callback in list_done_callbacks(future, "shield.<locals>._outer_done_callback"):
+        return [callback.__closure__[callback.__code__.co_freevars.index("inner")].cell_contents]
     return list(getattr(future, "_children", ()))
 
 
