@@ -25,6 +25,15 @@ impl Context {
         self.close_if_ended(stream);
     }
 
+    /// Like [`finish`](Self::finish), with the status `code` and `reason` of the Close frame, as
+    /// in [`close_websocket`](Self::close_websocket).
+    pub fn finish_websocket(&mut self, stream: StreamId, code: u16, reason: &str) {
+        self.count_failure(stream, code);
+        self.finish_response(stream);
+        self.finish_output(stream, Some((code, reason)));
+        self.close_if_ended(stream);
+    }
+
     /// Like [`finish`](Self::finish), but discards further input instead of waiting for its end.
     pub fn close(&mut self, stream: StreamId) {
         self.finish_response(stream);
@@ -37,11 +46,15 @@ impl Context {
     /// a code, send a frame without one. Any other code that RFC 6455 forbids is logged as an error
     /// and replaced by 1011.
     pub fn close_websocket(&mut self, stream: StreamId, code: u16, reason: &str) {
-        if code == CLOSE_INTERNAL_ERROR && self.find_stream(stream).is_some() {
-            FAILED_CONNECTIONS.add_errors(1);
-        }
+        self.count_failure(stream, code);
         self.finish_response(stream);
         self.close_cleanly(stream, Some((code, reason)), CloseReason::Finished);
+    }
+
+    fn count_failure(&mut self, stream: StreamId, close_code: u16) {
+        if close_code == CLOSE_INTERNAL_ERROR && self.find_stream(stream).is_some() {
+            FAILED_CONNECTIONS.add_errors(1);
+        }
     }
 
     /// Like [`close`](Self::close), but without a Close frame, so the client reports status 1006.

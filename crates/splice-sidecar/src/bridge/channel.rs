@@ -22,6 +22,8 @@ use super::{
 };
 use crate::child::{Child, ChildArguments, is_descendant};
 
+/// In the payload of `Version`: `Finish` may carry the status of a Close frame.
+const FINISH_STATUS_FLAG: u64 = 1;
 const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
 /// With this much unwritten output, the service is behind and its input should pause.
 const CONGESTION_BYTES: usize = 64 << 10;
@@ -54,7 +56,7 @@ impl Channel {
         socket.set_nonblocking(true)?;
         let mut channel = Self { socket, input: Vec::new(), output: BytesMut::new() };
         let hello = child.wait_for_start("send its hello", || channel.read_hello())?;
-        channel.push_event(Event::Version, hello.version, &[]);
+        channel.push_event(Event::Version, hello.version, &FINISH_STATUS_FLAG.to_le_bytes());
         Ok((channel, child, hello))
     }
 

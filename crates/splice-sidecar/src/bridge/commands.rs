@@ -110,7 +110,11 @@ pub(super) fn apply_command(
                 if is_text { Message::Text(from_utf8(data)?) } else { Message::Binary(data) };
             context.broadcast(streams, message);
         }
-        Command::Finish => context.finish(stream),
+        Command::Finish if payload.is_empty() => context.finish(stream),
+        Command::Finish => {
+            let code = payload.try_get_u16_le()?;
+            context.finish_websocket(stream, code, from_utf8(payload)?);
+        }
         Command::Close => context.close(stream),
         Command::CloseWebSocket => match payload.try_get_u16_le()? {
             0 => context.terminate_websocket(stream),
