@@ -5,8 +5,6 @@ See journal/bounded-checks.md.
 
 import asyncio
 import itertools
-import os
-import uuid
 from collections.abc import Callable, Container, Iterable, Iterator
 from time import monotonic
 from types import FunctionType, ModuleType
@@ -14,9 +12,9 @@ from typing import Any, NamedTuple
 
 from .._handover import SLICE_DURATION_S
 from .._state import logger
-from ._baseline import Baseline
+from ._baseline import SIZED_TYPES, Baseline
 from ._namespaces import Key, Namespaces, describe_variable, is_settings
-from ._nodes import SCALAR_TYPES, get_kind
+from ._nodes import SCALAR_TYPES, get_attributes, get_kind
 from ._usage import CACHE_PATTERN, Usage
 
 # What a target spends on comparing unchanged variables, the smallest first.
@@ -59,8 +57,6 @@ class ChangeTracker:
         self._local_keys: set[Key] = set()
         # Stores with deadlines of this host's clock, which can neither move nor stay.
         self._expiring_keys: set[Key] = set()
-        # Constants that each process would generate anew, such as a signing key.
-        self.random_keys: set[Key] = set()
         # From the last scan: the cost of each changed variable.
         self._costs: dict[Key, int] = {}
 
@@ -75,6 +71,29 @@ class ChangeTracker:
 
     def may_change(self, key: Key) -> bool:
         return self.usage.may_change(get_source_name(key), includes_container=True)
+
+    def may_change_results(self, path: str, results: Iterable[object]) -> bool:
+        """`results` are those of the cached function at `path`."""
+        pending, names = [it for it in results if type(it) is not tuple], set()
+        if any(isinstance(it, SIZED_TYPES) for it in pending):
+            return self.may_change((path, "()"))
+        visited_ids = set(self._leaf_ids)
+        for value in pending:
+            if get_kind(type(value)) == "object" and id(value) not in visited_ids:
+                visited_ids.add(id(value))
+                attributes = get_attributes(value)
+                pending += attributes.values()
+                names |= {(name, isinstance(it, SIZED_TYPES)) for name, it in attributes.items()}
+        # Any call of a method counts for `may_change`, so an attribute must be changeable too.
+        return any(
+            self.usage.may_change_attribute(name)
+            or (is_container and self.usage.may_change(name, includes_container=True))
+            for name, is_container in names
+        ) and self.may_change((path, "()"))
+
+    def get_cost(self, key: Key) -> int:
+        """Return that of the variable's initial value."""
+        return self._baselines[key].cost if key in self._baselines else 0
 
     def is_small(self, key: Key) -> bool:
         """Return whether the initial value of a variable could move."""
@@ -149,9 +168,6 @@ class ChangeTracker:
         kind = get_kind(type(value))
         is_data = type(value) in SCALAR_TYPES or kind in ("mapping", "list", "set")
         is_global = isinstance(namespaces.holders[path], ModuleType)
-        is_token = type(value) in (str, bytes, int, uuid.UUID) and value not in os.environ.values()
-        if is_token and is_global and usage.is_random_constant(name):
-            self.random_keys.add(key)
         if is_data and is_global and usage.is_write_only(name):
             self._disposable_keys.add(key)
         elif kind == "library" and CACHE_PATTERN.search(type(value).__name__):

@@ -42,8 +42,8 @@ from ._namespaces import (
     Namespaces,
     delete_variable,
     describe_variable,
-    has_cached_containers,
     import_late_module,
+    list_cached_results,
     read_variables,
     write_variable,
 )
@@ -56,6 +56,8 @@ from ._nodes import (
     get_kind,
     list_items,
 )
+from ._random_values import RandomChecksums, RandomValues
+from ._randomness import ENVIRONMENT_NAMES
 from ._usage import RANDOM_NAMES
 from ._waits import Wait, is_in_loop, list_awaits
 from ._websocket import WebSocket
@@ -65,7 +67,6 @@ ADDRESS_PATTERN = re.compile(rb"\bid\(")
 MAX_RESTART_AGE_S = 60
 # How long the last merge waits for the endpoints that only send to reach their loops.
 SENDER_TIMEOUT_S = 1
-ENVIRONMENT_NAMES = {"environ", "getenv"}
 FILE_NAMES = {"open", "read_text", "read_bytes"}
 OMITTED = Node("resource", "value", None, "omitted", 0, [], {})
 DELETED = Node("deleted", "deleted variable", None, None, 0, [], {})
@@ -108,9 +109,10 @@ class Globals:
         self._tracker = ChangeTracker(
             namespaces, self._list_variables, self._reference_ids, self._is_lazy_table
         )
+        self._random_values = RandomValues(namespaces, constants)
+        constants.import_module, constants.create_encoder = import_late_module, self._create_encoder
         self._record_initial_values()
         self._state_ids.clear()
-        constants.import_module, constants.create_encoder = import_late_module, self._create_encoder
         namespaces.watch_imports(self._handle_import)
         # With `id(websocket)` as a key, even a parameter has another value after a restart.
         self._uses_addresses = any(ADDRESS_PATTERN.search(it) for it in namespaces.sources)
@@ -146,6 +148,9 @@ class Globals:
             self._constants.add_variable(key, value, self._tracker.add_variable(key, value))
             if self._tracker.is_small(key):
                 self._initial_dumps[key] = dump_value(value, self._create_encoder())
+        self._random_values.classify_variables(
+            self._tracker.usage.trees, self._tracker.get_cost, self._reference_ids
+        )
 
     async def prepare_capture(self) -> None:
         """Call it before the pause."""
@@ -164,14 +169,15 @@ class Globals:
             if get_kind(type(value)) in (*CONTAINER_KINDS, "primitive")
         }
 
-    def find_changes(self, state_values: Iterable[object]) -> None:
-        """Call it in the pause, before `capture_changes`."""
+    def find_changes(self, state_values: Iterable[object]) -> RandomChecksums:
+        """Call it in the pause, before `capture_changes`. The result is for `apply_changes`."""
         self._changes = self._tracker.find_changes(len(self._host.websockets), is_source=True)
         self._check_lost_keys(self._changes.lost_keys)
-        self._constants.moved_keys = set(self._changes.values)
+        self._constants.moved_keys = self._changes.values.keys() | self._random_values.moving_keys
         for object_id in self._anchor_names.keys() & map(id, state_values):
             if (path := self._anchor_names[object_id]) in self.namespaces.holders:
                 self._constants.roots.pop(path, None)
+        return self._random_values.export_checksums(self._changes.values)
 
     def capture_changes(self, shared_ids: Container[int]) -> Capture:
         """`shared_ids` are those of the objects that the snapshot already has."""
@@ -183,9 +189,10 @@ class Globals:
             if id(value) in shared_ids and get_kind(type(value)) in CONTAINER_KINDS
             if id(value) not in root_ids and not self._constants.is_constant(value)
         }
-        changes.constant_ids.difference_update(map(id, aliases.values()))
         # These move even if they equal their initial values.
-        aliases |= {key: values[key] for key in self._list_random_keys() & values.keys()}
+        random_keys = self._random_values.moving_keys & values.keys()
+        aliases |= {key: values[key] for key in random_keys - set(self._lost_keys)}
+        changes.constant_ids.difference_update(map(id, aliases.values()))
         aliases |= {
             key: it for key, it in changes.values.items() if self._may_share_objects(key, it)
         }
@@ -199,7 +206,7 @@ class Globals:
         variables |= {key: (0, DELETED) for key in deleted_keys if key[1].isidentifier()}
         variables |= dict.fromkeys(self._lost_keys, (0, OMITTED))
         initial_dumps = {key: dump for key in variables if (dump := self._get_plain_dump(key))}
-        for key in self._list_random_keys() & initial_dumps.keys() & values.keys():
+        for key in random_keys & initial_dumps.keys():
             initial_dumps[key] = dump_value(values[key], encoder)
         bindings = {
             stream: encode_bindings(websocket, encoder, self._anchor_names)
@@ -230,17 +237,32 @@ class Globals:
         members = list_items(value, get_kind(type(value)))
         return any(map(self._constants.is_constant, [value, *members]))
 
-    def _list_random_keys(self) -> set[Key]:
-        """Include the modules that have imported such a constant."""
-        keys = {(it[1], id(self._initial_values[it])) for it in self._tracker.random_keys}
-        return {key for key, value in self._initial_values.items() if (key[1], id(value)) in keys}
-
     def apply_changes(
-        self, capture: Capture, unpickler: pickle.Unpickler, is_forced: bool
+        self,
+        capture: Capture,
+        unpickler: pickle.Unpickler,
+        is_forced: bool,
+        random_checksums: RandomChecksums,
     ) -> list[tuple[int, str]]:
         """Return the stream and the cause of each loss. Stream 0 stands for all."""
-        for path, _ in capture.variables:
+        for path, _ in [*capture.variables, *random_checksums]:
             import_late_module(path)
+        is_rollout = capture.program_checksum != self._program_checksum
+        causes = self._random_values.list_losses(random_checksums, is_rollout)
+        for key in self._random_values.list_fixed_keys(random_checksums):
+            capture.variables.pop(key, None)
+        faults = self._merge_changes(capture, unpickler, is_forced)
+        if not is_rollout:
+            causes += (
+                f"the state refers to an object of `{describe_variable(key)}`, which differs in "
+                "each process; keep that variable in `state`, or name it in `local_variables`"
+                for key in sorted(self._constants.differing_keys - capture.variables.keys())
+            )
+        return faults + [(0, cause) for cause in causes]
+
+    def _merge_changes(
+        self, capture: Capture, unpickler: pickle.Unpickler, is_forced: bool
+    ) -> list[tuple[int, str]]:
         merger = Merger(self._anchors, self._constants, self._host.websockets)
         faults = self._bind_locals(capture, unpickler, merger)
         changes = self._tracker.find_changes(len(self._host.websockets), is_source=False)
@@ -320,8 +342,9 @@ class Globals:
         causes = {key: describe_large_variable(key) for key in large_keys}
         for path, holder in self.namespaces.holders.items():
             key = path, "(results)"
-            is_candidate = has_cached_containers(holder) and not self._exclusions.is_excluded(key)
-            if is_candidate and self._tracker.may_change((path, "()")):
+            results = list_cached_results(holder)
+            is_candidate = results and not self._exclusions.is_excluded(key)
+            if is_candidate and self._tracker.may_change_results(path, results):
                 causes[key] = (
                     f"the cached results of `{path.rpartition(':')[2]}` may have changed, and "
                     "cannot move; keep them in a dict, or name the function in `local_variables`"
@@ -349,7 +372,7 @@ class Globals:
         }
 
     def _keep_new_configuration(self, nodes: dict[Key, Any], capture: Capture) -> None:
-        random_keys = self._list_random_keys()
+        random_keys = self._random_values.moving_keys
         for key in list(nodes):
             is_memo = key in capture.cache_keys and key in self._tracker.memo_keys
             if key in random_keys:

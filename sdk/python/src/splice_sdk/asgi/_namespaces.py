@@ -177,18 +177,19 @@ def select_framework_attributes(value_type: type) -> set[str]:
 list_framework_attributes: Callable[[type], set[str]] = functools.cache(select_framework_attributes)
 
 
-def has_cached_containers(holder: Any) -> bool:
-    """Return whether `holder` is a cached function with parameters and a mutable result."""
+def list_cached_results(holder: Any) -> list[object]:
+    """Return the results of a cached function with parameters, among them some of its keys."""
     code = getattr(holder.__wrapped__, "__code__", None) if type(holder) is CACHE_TYPE else None
     if not code or not code.co_argcount + code.co_kwonlyargcount:
-        return False
+        return []
     # The collector lists the keys and results of a bounded cache, and then the cache's own dict.
     *values, entries = (
         it
         for it in gc.get_referents(holder)
-        if isinstance(it, SIZED_TYPES) and it is not vars(holder)
+        if (isinstance(it, SIZED_TYPES) or get_kind(type(it)) == "object")
+        and it is not vars(holder)
     )
-    return bool(values) or any(isinstance(it, SIZED_TYPES) for it in gc.get_referents(entries))
+    return values + gc.get_referents(entries)
 
 
 def delete_variable(holder: Any, name: str) -> None:

@@ -264,7 +264,8 @@ class AsgiService(Service):
             "has_globals": bool(self._globals),
         }
         if self._globals:
-            self._globals.find_changes(self._state.get_items().values())
+            state_values = self._state.get_items().values()
+            snapshot["random_checksums"] = self._globals.find_changes(state_values)
         return encode_snapshot(
             snapshot, self._anchors, self._globals.capture_changes if self._globals else None
         )
@@ -288,13 +289,14 @@ class AsgiService(Service):
             await run_as(self._transfer_owner, self._hooks.restore, restored["application"])
         positions: dict[int, Position] = restored.get("positions", {})
         is_forced = restored.get("is_forced", True)
+        random_checksums = restored.get("random_checksums", {})
         self._recovery = Recovery(
             host,
             positions,
             restored.get("variables", {}),
             restored.get("pending_work", []),
             lambda: (
-                self._globals.apply_changes(capture, unpickler, is_forced)
+                self._globals.apply_changes(capture, unpickler, is_forced, random_checksums)
                 if self._globals and capture
                 else []
             ),

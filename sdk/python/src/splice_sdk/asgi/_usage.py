@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from ._flow import CLOCK_NAMES, IDENTIFIER_NAMES, REMOVAL_NAMES, UNREPEATABLE_NAMES
 from ._mutation import Mutations
+from ._randomness import CONSTRUCTOR_NAMES
 
 CACHE_PATTERN = re.compile(r"cache|memo(?!ry)", re.IGNORECASE)
 WRITE_METHODS = {"append", "appendleft", "add", "extend", "update", "clear", "discard"}
@@ -17,15 +18,6 @@ RANDOM_NAMES = UNREPEATABLE_NAMES | IDENTIFIER_NAMES
 IMPURE_NAMES = RANDOM_NAMES | CLOCK_NAMES | REMOVAL_NAMES | {"len"}
 # Code with one of these can read a variable without naming it.
 REFLECTION_NAMES = {"globals", "vars", "eval", "exec", "modules", "__dict__"}
-GENERATOR_NAMES = {
-    "token_hex",
-    "token_bytes",
-    "token_urlsafe",
-    "urandom",
-    "uuid4",
-    "randint",
-    "randbelow",
-}
 HOST_CLOCK_NAMES = {"monotonic", "monotonic_ns", "perf_counter"}
 FUNCTION_TYPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 
@@ -41,38 +33,12 @@ class Usage:
         self._uses: defaultdict[str, list[ast.AST]] = defaultdict(list)
         self._mutations = Mutations()
         self._is_complete = True
+        self.trees: list[ast.Module] = []
         for source in sources:
             self.add_source(source)
 
     def add_source(self, source: bytes) -> None:
         self._is_complete &= self._add_source(source)
-
-    def is_random_constant(self, name: str) -> bool:
-        """Return whether a module generates the variable, and no startup code derives from it."""
-        targets = (it for it in self._uses.get(name, ()) if not self._find_function(it))
-        values = filter(None, map(self._find_assigned_value, targets))
-        if all(GENERATOR_NAMES.isdisjoint(list_tree_names(it)) for it in values):
-            return False
-        startup_names = (
-            it for it, uses in self._uses.items() if any(map(self._is_startup_read, uses))
-        )
-        return name not in self._expand_names(startup_names)
-
-    def _find_assigned_value(self, target: ast.AST) -> ast.AST | None:
-        match self._parents[target]:
-            case ast.Assign(value=value) | ast.AnnAssign(value=value):
-                return value
-            case ast.Tuple(elts=targets) as parent:
-                values = getattr(self._find_assigned_value(parent), "elts", ())
-                return dict[ast.AST, ast.AST](zip(targets, values, strict=False)).get(target)
-        return None
-
-    def _is_startup_read(self, node: ast.AST) -> bool:
-        """A context manager may be the lifespan."""
-        function = self._find_function(node)
-        decorators = map(get_name, getattr(function, "decorator_list", ()))
-        is_read = isinstance(getattr(node, "ctx", None), ast.Load)
-        return is_read and (not function or "asynccontextmanager" in decorators)
 
     def is_write_only(self, name: str) -> bool:
         """Return whether a module's variable is only updated, and never read."""
@@ -84,6 +50,12 @@ class Usage:
         """Return whether a function may change the objects in a variable."""
         is_known = self._is_complete and name.isidentifier()
         return not is_known or self._mutations.may_change(name, includes_container)
+
+    def may_change_attribute(self, name: str) -> bool:
+        """Return whether a function other than a constructor assigns an attribute `name`."""
+        uses = (it for it in self._uses.get(name, ()) if isinstance(it, ast.Attribute))
+        functions = (self._find_function(it) for it in uses if not isinstance(it.ctx, ast.Load))
+        return any(it and getattr(it, "name", "") not in CONSTRUCTOR_NAMES for it in functions)
 
     def is_accessed(self, name: str) -> bool:
         """Return whether the application uses a library's cache itself, not through a decorator."""
@@ -118,6 +90,7 @@ class Usage:
     def _add_source(self, source: bytes) -> bool:
         with contextlib.suppress(SyntaxError, ValueError, RecursionError):
             tree = ast.parse(source)
+            self.trees.append(tree)
             self._mutations.add_tree(tree)
             for node in ast.walk(tree):
                 self._parents.update(dict.fromkeys(ast.iter_child_nodes(node), node))

@@ -1,0 +1,112 @@
+"""The variables whose initial value is random, and so differs between the processes of a move."""
+
+import ast
+import os
+import uuid
+from collections.abc import Callable, Container, Iterable
+from types import FunctionType
+
+from ._anchors import Anchors
+from ._changes import MAX_MOVED_COST
+from ._namespaces import Key, Namespaces, describe_variable
+from ._nodes import SCALAR_TYPES, get_kind
+from ._randomness import OBJECT_ORIGIN, Origins, Randomness
+
+TOKEN_TYPES = {*SCALAR_TYPES, uuid.UUID}
+PINNED_CAUSE = "the startup has passed it on, or it is too large"
+ROLLOUT_CAUSE = "a rollout cannot tell that from a new value"
+
+# By variable: the checksum of its initial value, and whether that value cannot move.
+RandomChecksums = dict[Key, tuple[int, bool]]
+
+
+class RandomValues:
+    def __init__(self, namespaces: Namespaces, anchors: Anchors) -> None:
+        # The variables that move even if they have not changed.
+        self.moving_keys: set[Key] = set()
+        self._namespaces = namespaces
+        self._anchors = anchors
+        self._checksums: dict[Key, int] = {}
+        self._pinned_keys: set[Key] = set()
+        # Scalars straight from a generator. Any other value may be new in a new revision.
+        self._token_keys: set[Key] = set()
+        self._middleware_lines: list[int] = []
+
+    def classify_variables(
+        self,
+        trees: list[ast.Module],
+        get_cost: Callable[[Key], int],
+        reference_ids: Container[int],
+    ) -> None:
+        """Call it whenever `initial_values` has grown. `reference_ids` are never copied."""
+        values, environment = self._anchors.initial_values, set(os.environ.values())
+        fixed_names = {
+            key[1] for key, it in values.items() if type(it) is str and it in environment
+        }
+        randomness = Randomness(trees, fixed_names)
+        origins = dict(self._list_origins(randomness))
+        escaped_origins = set(randomness.escaped_origins)
+        large_keys, remaining_cost = set(), MAX_MOVED_COST
+        for key in sorted(origins, key=get_cost):
+            if key not in self._checksums:
+                self._checksums[key] = self._anchors.compute_checksum(values[key])
+            if (remaining_cost := remaining_cost - get_cost(key)) < 0:
+                large_keys.add(key)
+            if key in large_keys or id(values[key]) in reference_ids or self._has_resource(key):
+                escaped_origins |= origins[key]
+        escaped_origins.discard(OBJECT_ORIGIN)
+        self._pinned_keys = large_keys | {k for k, it in origins.items() if it & escaped_origins}
+        self.moving_keys = origins.keys() - self._pinned_keys
+        self._token_keys = {
+            key
+            for key in origins
+            if type(values[key]) in TOKEN_TYPES and key[1] in randomness.generated_names
+        }
+        self._middleware_lines = sorted(vars(it)["lineno"] for it in randomness.middleware_origins)
+
+    def export_checksums(self, changed_keys: Container[Key]) -> RandomChecksums:
+        """Return those that a target must compare with its own."""
+        return {
+            key: (self._checksums[key], False)
+            for key in self.moving_keys - self._token_keys
+            if key not in changed_keys
+        } | {key: (self._checksums[key], True) for key in self._pinned_keys}
+
+    def list_losses(self, checksums: RandomChecksums, is_rollout: bool) -> list[str]:
+        """Return the cause for each value of the source that this process cannot take over."""
+        causes = [
+            f"the variable `{describe_variable(key)}` has another random value in each process, "
+            f"and {PINNED_CAUSE if is_pinned else ROLLOUT_CAUSE}; "
+            "take it from the environment, keep it in `state`, or name it in `local_variables`"
+            for key, (checksum, is_pinned) in sorted(checksums.items())
+            if (is_pinned or is_rollout) and self._checksums.get(key, checksum) != checksum
+        ]
+        return causes + [
+            f"a middleware gets another random argument in each process, at line {line}; "
+            "take it from the environment"
+            for line in self._middleware_lines
+        ]
+
+    def list_fixed_keys(self, checksums: RandomChecksums) -> list[Key]:
+        """Return the source's unchanged random variables that are not random in this revision."""
+        return [key for key, it in checksums.items() if not it[1] and key not in self._checksums]
+
+    def _list_origins(self, randomness: Randomness) -> Iterable[tuple[Key, Origins]]:
+        tables = {it: randomness.list_origins(is_local=it) for it in (False, True)}
+        holders = self._namespaces.holders
+        # The content of these moves by itself, or is among the variables.
+        skipped_ids = set(map(id, self._anchors.roots.values())) | {
+            id(it) for it in holders.values() if get_kind(type(it)) in ("object", "function")
+        }
+        for key, value in self._anchors.initial_values.items():
+            origins = tables[type(holders[key[0]]) is FunctionType].get(key[1])
+            if origins and value is not None and id(value) not in skipped_ids:
+                yield key, origins
+
+    def _has_resource(self, key: Key) -> bool:
+        encoder = self._anchors.create_encoder()
+        try:
+            encoder.encode_value(self._anchors.initial_values[key])
+        except RecursionError:
+            return True
+        return any(node.kind == "resource" for _, node in encoder.nodes.values())
