@@ -196,17 +196,24 @@ mod tests {
         ("package-lock.json", ""),
     ];
 
-    /// Returns the digest of `command` in a new directory, in which only `changed_file` differs.
     fn compute_digest(command: &[&str], changed_file: &str) -> u64 {
-        let directory = tempfile::tempdir().unwrap();
-        for (name, content) in FILES {
-            let path = directory.path().join(name);
+        compute_digest_in(tempfile::tempdir().unwrap().path(), &[], command, changed_file)
+    }
+
+    /// Returns the digest of `command` in `directory`, in which only `changed_file` differs.
+    fn compute_digest_in(
+        directory: &Path,
+        extra_files: &[(&str, &str)],
+        command: &[&str],
+        changed_file: &str,
+    ) -> u64 {
+        for &(name, content) in FILES.iter().chain(extra_files) {
+            let path = directory.join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, format!("{content}\n{}", name == changed_file)).unwrap();
         }
-        fs::set_permissions(directory.path().join("bin/node"), fs::Permissions::from_mode(0o755))
-            .unwrap();
-        let root = directory.path().to_str().unwrap();
+        fs::set_permissions(directory.join("bin/node"), fs::Permissions::from_mode(0o755)).unwrap();
+        let root = directory.to_str().unwrap();
         let variables = [
             ("PATH", format!("{root}/bin")),
             ("LD_LIBRARY_PATH", "lib".into()),
@@ -250,6 +257,48 @@ mod tests {
         ] {
             let has_changed = compute_digest(command, changed_file) != compute_digest(command, "");
             assert_eq!(has_changed, is_program, "{changed_file} in {command:?}");
+        }
+    }
+
+    #[test]
+    fn digest_covers_each_form_of_a_literal_import() {
+        const MODULE: &str = "game/score.py";
+        const INSTALLED_MODULE: &str = "venv/lib/python3/site-packages/installed.py";
+        const EXTENSION_MODULE: &str = "game/fast.cpython-312-x86_64-linux-gnu.so";
+        for (program, source, module) in [
+            ("run/entry", "#!/usr/bin/env python3\nimport sibling", "run/sibling.py"),
+            ("run/entry", "import sibling", "run/sibling.py"),
+            ("run/entry", "#!ROOT/venv/bin/python -u\nimport installed", INSTALLED_MODULE),
+            (
+                "venv/bin/entry",
+                "#!/bin/sh\n'''exec' python\n' '''\nimport installed",
+                INSTALLED_MODULE,
+            ),
+            ("venv/bin/entry", "#!/usr/bin/python3\nimport editable", "source/editable.py"),
+            ("main.py", "from game import (\n  unused,  # (first)\n  score,\n)", MODULE),
+            ("main.py", "from game import unused, \\\r\n  score", MODULE),
+            ("main.py", "# a \\\nfrom game.score import *", MODULE),
+            ("main.py", "import os; from game import(score)", MODULE),
+            ("main.py", "try: import game.score", MODULE),
+            ("main.py", "importlib.import_module('game.score')", MODULE),
+            ("main.py", "from game import fast", EXTENSION_MODULE),
+            ("game/main.py", "from .import score", MODULE),
+            ("run/www", "#!/usr/bin/env node\nrequire('../lib/a')", "lib/a.js"),
+            ("main.js", "import(/* chunk */ `./lib/a.js`)", "lib/a.js"),
+            ("main.ts", "import { b } from './lib/typed.js'", "lib/typed.ts"),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let root = directory.path().to_str().unwrap();
+            let (source, path_file) = (source.replace("ROOT", root), format!("{root}/source"));
+            let files = [
+                (program, source.as_str()),
+                (module, ""),
+                ("venv/pyvenv.cfg", ""),
+                ("venv/lib/python3/site-packages/editable.pth", path_file.as_str()),
+            ];
+            let [changed, unchanged] = [module, ""]
+                .map(|it| compute_digest_in(directory.path(), &files, &["node", program], it));
+            assert_ne!(changed, unchanged, "{source:?}");
         }
     }
 }

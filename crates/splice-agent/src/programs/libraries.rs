@@ -22,14 +22,22 @@ use super::{ProgramFile, open_file};
 /// The files nearest to the program count, up to this number.
 const MAX_LIBRARY_COUNT: usize = 4096;
 const MAX_SOURCE_BYTES: u64 = 8 << 20;
-const NODE_SUFFIXES: [&str; 8] = ["", ".js", ".cjs", ".mjs", ".ts", ".json", ".node", "/index.js"];
+const NODE_SUFFIXES: [&str; 9] =
+    ["", ".js", ".cjs", ".mjs", ".ts", ".json", ".node", "/index.js", "/index.ts"];
 
+/// Also matches the continuation of a line.
+static PYTHON_COMMENT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"#[^\n]*|\\\r?\n").expect("the pattern is valid"));
 static PYTHON_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?m)^[ \t\u{feff}]*(?:from[ \t]+([\w.]+)[ \t]+)?import[ \t]+(\([^)]*|[\w., \t]+)")
-        .expect("the pattern is valid")
+    Regex::new(concat!(
+        r"(?m)(?:^|[;:])[ \t\u{feff}]*(?:from[ \t]+([\w.]+)[ \t]*)?\bimport\b[ \t]*",
+        r"(\([^)]*|\*|[\w., \t]+)",
+        r#"|\b(?:import_module|__import__)\(\s*["'](\w[\w.]*)["']"#
+    ))
+    .expect("the pattern is valid")
 });
 static NODE_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"\b(?:require|import|from)\s*\(?\s*["']([^"'\s]+)["']"#)
+    Regex::new(r#"\b(?:require|import|from)\s*\(?(?:\s|/\*.*?\*/|//.*\n)*["'`]([^"'`\s]+)["'`]"#)
         .expect("the pattern is valid")
 });
 static PACKAGE_ENTRY: LazyLock<Regex> =
@@ -43,6 +51,8 @@ static WRAPPED_PROGRAM: LazyLock<Regex> = LazyLock::new(|| {
 pub(super) enum Import {
     /// A dotted name, whose leading dots make it relative.
     Python(String),
+    /// The path in the shebang of a Python script, which may be in a virtual environment.
+    Interpreter(PathBuf),
     Node(String),
     /// The sidecar's binary, or a script, in a wrapper script that starts a sidecar.
     Wrapped(String),
@@ -61,6 +71,8 @@ struct Resolver {
     visited_paths: HashSet<PathBuf>,
     /// Whether each is a directory. A large framework imports the same names thousands of times.
     visited_modules: HashMap<OsString, bool>,
+    /// The `.so` files of each directory in which a Python module was looked for.
+    extension_modules: HashMap<PathBuf, Vec<PathBuf>>,
     libraries: Vec<ProgramFile>,
 }
 
@@ -90,6 +102,10 @@ pub(super) fn list_libraries(
         let imports = get_imports(file);
         let path = if imports.is_empty() { None } else { file.0.canonicalize().ok() };
         if let Some(directory) = path.as_deref().and_then(Path::parent) {
+            // An entry script has no extension.
+            if index < programs.len() && imports.iter().any(|it| matches!(it, Import::Python(_))) {
+                resolver.add_python_roots([directory.to_owned()]);
+            }
             imports.iter().for_each(|import| resolver.add_import(import, directory));
         }
         index += 1;
@@ -100,27 +116,57 @@ pub(super) fn list_libraries(
 pub(super) fn read_imports(path: &Path) -> Option<Vec<Import>> {
     let file = open_file(path).ok()?;
     let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
-    let pattern = match &*extension {
-        "py" => &PYTHON_IMPORT,
-        "cjs" | "cts" | "js" | "mjs" | "mts" | "ts" => &NODE_IMPORT,
-        _ if path.ends_with("package.json") => &PACKAGE_ENTRY,
-        _ if extension == "sh" || has_shebang(&file) => return read_wrapped_programs(file),
-        _ => return read_needed_libraries(file),
-    };
-    let mut imports = Vec::new();
-    for found in pattern.captures_iter(&read_source(file)?) {
-        let first = found.get(1).map_or("", |it| it.as_str());
-        if let Some(names) = found.get(2) {
-            let separator = if first.is_empty() || first.ends_with('.') { "" } else { "." };
-            let names = names.as_str().trim_start_matches('(').split(',');
-            let names = names.filter_map(|name| name.split_whitespace().next());
-            imports.extend(names.map(|name| Import::Python(format!("{first}{separator}{name}"))));
-        } else {
-            let prefix = if extension == "json" { "./" } else { "" };
-            imports.push(Import::Node(format!("{prefix}{first}")));
+    Some(match &*extension {
+        "py" => list_python_imports(&read_source(file)?),
+        "cjs" | "cts" | "js" | "mjs" | "mts" | "ts" => list_node_imports(&read_source(file)?),
+        _ if path.ends_with("package.json") => (PACKAGE_ENTRY.captures_iter(&read_source(file)?))
+            .map(|it| Import::Node(format!("./{}", &it[1])))
+            .collect(),
+        _ if has_prefix(&file, &elf::ELFMAG) => read_needed_libraries(file)?,
+        "sh" => list_wrapped_programs(&read_source(file)?),
+        _ if extension.is_empty() || has_prefix(&file, b"#!") => {
+            list_script_imports(&read_source(file)?)
         }
+        _ => Vec::new(),
+    })
+}
+
+/// Lists the imports of a script whose name tells no language. Without a shebang it may have any.
+fn list_script_imports(source: &str) -> Vec<Import> {
+    let shebang = get_shebang(source);
+    let may_run_with =
+        |names: &[&str]| shebang.is_none_or(|line| names.iter().any(|name| line.contains(name)));
+    let mut imports = shebang.map_or(Vec::new(), |_| list_wrapped_programs(source));
+    // If the interpreter's path is long, pip starts it from a shell.
+    if may_run_with(&["python", "pypy", "uv run"]) || source.contains("\n'''exec' ") {
+        imports.extend(list_python_imports(source));
     }
-    Some(imports)
+    if may_run_with(&["node", "tsx", "deno", "bun"]) {
+        imports.extend(list_node_imports(source));
+    }
+    imports
+}
+
+fn list_python_imports(source: &str) -> Vec<Import> {
+    let interpreter = get_shebang(source).and_then(|line| line.split_whitespace().next());
+    let mut imports = Vec::from_iter(interpreter.map(|path| Import::Interpreter(path.into())));
+    for found in PYTHON_IMPORT.captures_iter(&PYTHON_COMMENT.replace_all(source, " ")) {
+        let package = found.get(1).map_or("", |it| it.as_str());
+        let separator = if package.is_empty() || package.ends_with('.') { "" } else { "." };
+        let names = found.get(2).or(found.get(3)).map_or("", |it| it.as_str());
+        let names = names.trim_start_matches('(').split(',');
+        let names = names.filter_map(|name| name.split_whitespace().next());
+        imports.extend(names.map(|name| Import::Python(format!("{package}{separator}{name}"))));
+    }
+    imports
+}
+
+fn list_node_imports(source: &str) -> Vec<Import> {
+    NODE_IMPORT.captures_iter(source).map(|it| Import::Node(it[1].into())).collect()
+}
+
+fn get_shebang(source: &str) -> Option<&str> {
+    source.strip_prefix("#!")?.lines().next()
 }
 
 fn read_source(file: File) -> Option<String> {
@@ -129,14 +175,16 @@ fn read_source(file: File) -> Option<String> {
     Some(String::from_utf8_lossy(&source).into_owned())
 }
 
-fn has_shebang(file: &File) -> bool {
-    let mut prefix = [0; 2];
-    file.read_exact_at(&mut prefix, 0).is_ok() && &prefix == b"#!"
+fn has_prefix<const BYTE_COUNT: usize>(file: &File, expected: &[u8; BYTE_COUNT]) -> bool {
+    let mut prefix = [0; BYTE_COUNT];
+    file.read_exact_at(&mut prefix, 0).is_ok() && prefix == *expected
 }
 
-fn read_wrapped_programs(file: File) -> Option<Vec<Import>> {
-    let source = read_source(file).filter(|source| source.contains("sidecar"))?;
-    Some(WRAPPED_PROGRAM.captures_iter(&source).map(|it| Import::Wrapped(it[1].into())).collect())
+fn list_wrapped_programs(source: &str) -> Vec<Import> {
+    if !source.contains("sidecar") {
+        return Vec::new();
+    }
+    WRAPPED_PROGRAM.captures_iter(source).map(|it| Import::Wrapped(it[1].into())).collect()
 }
 
 /// Reads the dynamic section of a 64-bit ELF file in this machine's byte order.
@@ -174,7 +222,7 @@ impl Resolver {
             .filter_map(|(path, _)| Some(path.canonicalize().ok()?.parent()?.to_owned()))
             .collect();
         python_roots.extend(working_directory.clone().into_iter().chain(list_roots("PYTHONPATH")));
-        python_roots.extend(programs.iter().filter_map(|(path, _)| find_site_packages(path)));
+        python_roots.extend(programs.iter().filter_map(|it| list_package_roots(&it.0)).flatten());
         Self {
             python_roots,
             node_roots: list_roots("NODE_PATH"),
@@ -183,6 +231,7 @@ impl Resolver {
             working_directory: working_directory.unwrap_or_default(),
             visited_paths: programs.iter().map(|(path, _)| path.clone()).collect(),
             visited_modules: HashMap::new(),
+            extension_modules: HashMap::new(),
             libraries: Vec::new(),
         }
     }
@@ -191,6 +240,9 @@ impl Resolver {
     fn add_import(&mut self, import: &Import, directory: &Path) {
         match import {
             Import::Python(name) => self.add_python_module(name, directory),
+            Import::Interpreter(path) => {
+                self.add_python_roots(list_package_roots(path).unwrap_or_default())
+            }
             Import::Node(name) if name.starts_with(['.', '/']) => {
                 self.add_node_file(&directory.join(name))
             }
@@ -225,6 +277,14 @@ impl Resolver {
         }
     }
 
+    fn add_python_roots(&mut self, roots: impl IntoIterator<Item = PathBuf>) {
+        for root in roots {
+            if !self.python_roots.contains(&root) {
+                self.python_roots.push(root);
+            }
+        }
+    }
+
     /// Adds each module along `name`, whose last part may instead be an attribute.
     fn add_python_module(&mut self, name: &str, directory: &Path) {
         let absolute_name = name.trim_start_matches('.');
@@ -253,10 +313,21 @@ impl Resolver {
         let is_package = path.is_dir();
         self.visited_modules.insert(path.into(), is_package);
         self.add_file(path.with_extension("py"));
+        self.add_extension_modules(path);
         if is_package {
             self.add_file(path.join("__init__.py"));
         }
         is_package
+    }
+
+    /// Adds the compiled modules for `path`, such as `NAME.abi3.so`.
+    fn add_extension_modules(&mut self, path: &Path) {
+        let Some(directory) = path.parent() else { return };
+        let files = self.extension_modules.entry(directory.into()).or_insert_with(|| {
+            list_directory(directory).into_iter().filter(|it| has_extension(it, "so")).collect()
+        });
+        let matches = files.iter().filter(|file| file.file_prefix() == path.file_name());
+        Vec::from_iter(matches.cloned()).into_iter().for_each(|file| self.add_file(file));
     }
 
     fn add_node_file(&mut self, path: &Path) {
@@ -265,6 +336,10 @@ impl Resolver {
             let mut candidate = path.clone().into_os_string();
             candidate.push(suffix);
             self.add_file(candidate.into());
+        }
+        // TypeScript imports a source by the name of its output.
+        if has_extension(&path, "js") && !path.exists() {
+            self.add_file(path.with_extension("ts"));
         }
     }
 
@@ -291,9 +366,30 @@ fn normalize_path(path: &Path) -> PathBuf {
     normalized
 }
 
-/// Returns the packages of the Python virtual environment that contains `executable`.
-fn find_site_packages(executable: &Path) -> Option<PathBuf> {
+/// Returns the packages of the Python virtual environment that contains `executable`, and the
+/// directories that its `.pth` files add, as for an editable installation.
+fn list_package_roots(executable: &Path) -> Option<Vec<PathBuf>> {
     let root = executable.parent()?.parent().filter(|root| root.join("pyvenv.cfg").exists())?;
-    let entries = fs::read_dir(root.join("lib")).ok()?.flatten();
-    entries.map(|entry| entry.path().join("site-packages")).filter(|path| path.is_dir()).max()
+    let candidates =
+        list_directory(&root.join("lib")).into_iter().map(|it| it.join("site-packages"));
+    let site_packages = candidates.filter(|path| path.is_dir()).max()?;
+    let mut roots = vec![site_packages.clone()];
+    for path in list_directory(&site_packages).iter().filter(|it| has_extension(it, "pth")) {
+        let text = open_file(path).ok().and_then(read_source).unwrap_or_default();
+        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+        roots.extend(lines.map(|line| site_packages.join(line)).filter(|path| path.is_dir()));
+    }
+    Some(roots)
+}
+
+/// Returns the sorted paths of the entries of `directory`, or none if it is unreadable.
+fn list_directory(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+    paths.sort();
+    paths
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|found| found == extension)
 }
