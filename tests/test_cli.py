@@ -269,3 +269,10 @@ def test_cargo_run_selects_the_splice_binary() -> None:
     command = ["cargo", "metadata", "--no-deps", "--format-version=1"]
     packages = json.loads(subprocess.check_output(command, cwd=REPOSITORY_ROOT))["packages"]
     assert [package["default_run"] for package in packages if package["default_run"]] == ["splice"]
+
+
+@pytest.mark.parametrize("arguments", [["--json", "move"], ["service", "lsit", "--json"]])
+def test_malformed_command_line_gives_one_json_document(arguments: list[str]) -> None:
+    result = run_splice(*arguments, check=False)
+    assert result.returncode == 2
+    assert json.loads(result.stdout) == {"code": None, "message": result.stderr.strip()}

@@ -135,3 +135,14 @@ def test_dashboard_waits_for_the_revocations_of_a_restore(tmp_path: Path) -> Non
             pytest.fail("the overview was served before any node had listed the revoked keys")
 
         wait_until(is_overview_deferred, "the refusal of the overview")
+
+
+def test_restore_does_not_wait_for_an_external_service_to_start(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:
+        listen, backup_file = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}", tmp_path / "map"
+        cluster.run_command("service", "create", "pod", listen, "--external")
+        cluster.create_service("ledger", "tcp")
+        cluster.run_command("backup", str(backup_file))
+        cluster.run_command("service", "delete", "ledger")
+        cluster.run_command("restore", str(backup_file), "--timeout=30")
+        assert cluster.get_holder("ledger")

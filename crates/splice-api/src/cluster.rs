@@ -72,6 +72,9 @@ pub struct Status {
     pub hosts: Vec<Host>,
     pub service_count: u32,
     pub unavailable_service_count: u32,
+    /// The part of `unavailable_service_count` that waits only for an orchestrator's instance.
+    #[serde(default)]
+    pub unjoined_service_count: u32,
     /// Up to 100 services without a holder.
     pub unavailable_services: Vec<Service>,
     pub queued_move_count: u32,

@@ -7,7 +7,9 @@ use std::{io::Write, process::ExitCode};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
 
-use crate::operator::{GatewayCommand, OperatorCommand, OperatorOptions, run_operator_command};
+use crate::operator::{
+    GatewayCommand, OperatorCommand, OperatorOptions, Output, run_operator_command,
+};
 
 /// Moves live services between hosts without dropping their connections.
 #[derive(Parser)]
@@ -75,8 +77,9 @@ fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|it| it == splice_agent::RELAY_COMMAND) {
         return splice_agent::relay_output().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
     }
-    let matches = build_parser().get_matches();
-    match run_command(Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())) {
+    let arguments =
+        build_parser().try_get_matches().and_then(|it| Arguments::from_arg_matches(&it));
+    match run_command(arguments.unwrap_or_else(|error| exit_with_usage(&error))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // `eprintln!` would panic, and so change the exit status, if the log's disk is full.
@@ -84,6 +87,15 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// Prints the help or the usage error. With `--json`, an error has a document too.
+fn exit_with_usage(error: &clap::Error) -> ! {
+    let is_json = std::env::args_os().take_while(|it| it != "--").any(|it| it == "--json");
+    if error.use_stderr() {
+        Output::new(is_json).print_error(&anyhow::anyhow!("{}", error.to_string().trim_end()));
+    }
+    error.exit()
 }
 
 fn build_parser() -> clap::Command {

@@ -43,7 +43,7 @@ pub enum ClusterCommand {
         /// Also change live services and the reshuffle policy, and restart matches that have ended.
         #[arg(long)]
         force: bool,
-        /// Return without waiting until every service has a holder.
+        /// Return without waiting until every service has a holder, or needs only an orchestrator.
         #[arg(long)]
         no_wait: bool,
     },
@@ -171,7 +171,8 @@ async fn wait_for_holders(session: &Session) -> Result<()> {
     let mut progress = ProgressReporter::new();
     let poll = async || {
         let status: Status = session.client.get(path::STATUS).send().await?;
-        let (total_count, count) = (status.service_count, status.unavailable_service_count);
+        let [total_count, count] = [status.service_count, status.unavailable_service_count]
+            .map(|count| count - status.unjoined_service_count);
         let mut problems = status.problems.into_iter();
         if let Some(problem) = problems.find(|it| it.kind == ProblemKind::RestoreBlocked) {
             anyhow::bail!(problem.message);

@@ -3,16 +3,18 @@
 use std::{
     fs::File,
     io::{self, Read},
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use splice_api::ServiceSpec;
-use walkdir::{DirEntry, WalkDir};
+use walkdir::WalkDir;
 
 /// The limit of an API request.
 const MAX_FILE_BYTES: usize = 8 << 20;
+/// Bounds the expansion of aliases. Each event takes over two bytes of the request.
+const MAX_YAML_EVENTS: usize = MAX_FILE_BYTES / 2;
 const EXTENSIONS: [&str; 4] = ["json", "toml", "yaml", "yml"];
 
 #[derive(Deserialize)]
@@ -37,15 +39,24 @@ fn list_files(path: &Path) -> io::Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let is_hidden = |entry: &DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".");
+    let is_hidden =
+        |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+    let is_manifest = |path: &Path| EXTENSIONS.iter().any(|it| has_extension(path, it));
+    // An editor's lock file is a dangling link.
+    let is_irrelevant = |path: &Path| {
+        path.is_symlink() && !path.exists() && (is_hidden(path) || !is_manifest(path))
+    };
     // A Kubernetes volume has each file twice: once in a hidden directory, and once as a link.
     let entries = (WalkDir::new(path).min_depth(1).follow_links(true).sort_by_file_name())
         .into_iter()
-        .filter_entry(|entry| !(entry.file_type().is_dir() && is_hidden(entry)));
+        .filter_entry(|entry| !(entry.file_type().is_dir() && is_hidden(entry.path())));
     let mut files = Vec::new();
     for entry in entries {
+        if entry.as_ref().is_err_and(|error| error.path().is_some_and(is_irrelevant)) {
+            continue;
+        }
         let file = entry?.into_path();
-        if file.is_file() && EXTENSIONS.iter().any(|extension| has_extension(&file, extension)) {
+        if file.is_file() && is_manifest(&file) {
             files.push(file);
         }
     }
@@ -59,7 +70,8 @@ fn read_manifest(path: &Path) -> Result<Vec<ServiceSpec>> {
     ensure!(text.len() <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes");
     let mut specs =
         if has_extension(path, "toml") { parse_toml(&text)? } else { parse_yaml(&text)? };
-    let directory = path.parent().unwrap_or(path);
+    let file = resolve_parent_components(&std::path::absolute(path)?)?;
+    let directory = file.parent().unwrap_or(&file);
     for spec in &mut specs {
         let program = spec.command.first_mut().filter(|program| program.contains('/'));
         spec.working_directory.take_if(|path| path.is_empty());
@@ -68,6 +80,22 @@ fn read_manifest(path: &Path) -> Result<Vec<ServiceSpec>> {
         }
     }
     Ok(specs)
+}
+
+/// Removes each `..` from the absolute `path`. It follows only the links that precede one.
+fn resolve_parent_components(path: &Path) -> io::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
+    for component in path.components() {
+        if component != Component::ParentDir {
+            resolved.push(component);
+            continue;
+        }
+        if resolved.is_symlink() {
+            resolved = resolved.canonicalize()?;
+        }
+        resolved.pop();
+    }
+    Ok(resolved)
 }
 
 fn parse_toml(text: &str) -> Result<Vec<ServiceSpec>> {
@@ -91,7 +119,16 @@ fn parse_yaml(text: &str) -> Result<Vec<ServiceSpec>> {
         with_snippet: false,
         // A tag would be dropped from the value that it starts, such as a password.
         tag_policy: serde_saphyr::options::TagPolicy::Reject,
-        budget: serde_saphyr::budget! { enforce_alias_anchor_ratio: false, max_documents: MAX_FILE_BYTES },
+        budget: serde_saphyr::budget! {
+            enforce_alias_anchor_ratio: false,
+            max_documents: MAX_FILE_BYTES,
+            max_merge_keys: MAX_FILE_BYTES,
+            max_aliases: MAX_FILE_BYTES,
+            max_anchors: MAX_FILE_BYTES,
+            max_events: MAX_YAML_EVENTS,
+            max_nodes: MAX_YAML_EVENTS,
+        },
+        alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: MAX_YAML_EVENTS },
     };
     let manifests: Vec<Manifest> = serde_saphyr::from_str_multiple_with_options(text, options)
         .map_err(|error| {
@@ -149,6 +186,37 @@ mod tests {
             std::fs::write(root.path().join(directory).join("a.yaml"), YAML).unwrap();
         }
         assert_eq!(read_manifests(root.path()).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn largest_call_may_use_merge_keys_and_aliases_in_every_service() {
+        let first = "services:\n- &base {name: a, listen: &urls [], labels: &labels {a: b}}\n";
+        let other = "- {<<: *base, listen: *urls, labels: {<<: *labels}, environment: *labels}\n";
+        let text = first.to_owned() + &other.repeat(19_999);
+        assert_eq!(read_text("a.yaml", &text).unwrap().len(), 20_000);
+    }
+
+    #[test]
+    fn path_of_the_file_does_not_change_its_definitions() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        std::fs::create_dir_all(root.join("services/other")).unwrap();
+        std::os::unix::fs::symlink("services/other", root.join("link")).unwrap();
+        std::fs::write(root.join("services/a.yaml"), format!("{YAML}  command: [./run]")).unwrap();
+        for file in ["services/a.yaml", "services/other/../a.yaml", "link/../a.yaml"] {
+            let command = read_manifests(&root.join(file)).unwrap().remove(0).command;
+            assert_eq!(command, [root.join("services/run").to_str().unwrap()]);
+        }
+    }
+
+    #[test]
+    fn dangling_link_is_an_error_only_if_it_is_named_as_a_manifest() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join("a.yaml"), YAML).unwrap();
+        for (link, expected) in [(".#a.yaml", Some(1)), ("notes", Some(1)), ("b.yaml", None)] {
+            std::os::unix::fs::symlink("missing", root.path().join(link)).unwrap();
+            assert_eq!(read_manifests(root.path()).ok().map(|it| it.len()), expected, "{link}");
+        }
     }
 
     #[test]

@@ -26,8 +26,12 @@ mod top;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-pub use self::{gateway::GatewayCommand, output::write_stdout, session::OperatorOptions};
-use self::{output::Output, session::Session};
+use self::session::Session;
+pub use self::{
+    gateway::GatewayCommand,
+    output::{Output, write_stdout},
+    session::OperatorOptions,
+};
 
 #[derive(Subcommand)]
 pub enum OperatorCommand {

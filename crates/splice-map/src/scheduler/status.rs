@@ -127,6 +127,9 @@ impl Scheduler {
             hosts: self.list_hosts(map, now_ms),
             service_count: (map.index.names.len() + restored.len()) as u32,
             unavailable_service_count: (unavailable.len() + restored.len()) as u32,
+            unjoined_service_count: (unavailable.iter())
+                .filter(|service| !service.has_agent() && service.needs_first_instance())
+                .count() as u32,
             unavailable_services: unavailable
                 .iter()
                 .map(|service| describe_unavailable_service(observation, service))
