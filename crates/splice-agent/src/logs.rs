@@ -2,7 +2,6 @@
 
 mod queries;
 mod relay;
-mod secrets;
 
 use std::{
     collections::{BTreeMap, HashSet, VecDeque},
@@ -13,11 +12,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use splice_api::AgentInstance;
+use splice_api::{AgentInstance, FRAGMENT_BYTES, mask_secrets};
 use tokio::{task::spawn_blocking, time::sleep};
 
 pub use self::relay::{RELAY_COMMAND, relay_output};
-use self::secrets::{FRAGMENT_BYTES, mask_secrets};
 pub(crate) use self::{queries::answer_log_queries, relay::OutputRelay};
 use crate::{
     Config,

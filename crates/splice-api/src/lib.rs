@@ -26,6 +26,7 @@ mod restore;
 mod rollout;
 #[cfg(feature = "openapi")]
 mod schema;
+mod secrets;
 mod service;
 mod template;
 mod watch;
@@ -49,6 +50,7 @@ pub use replica::*;
 pub use report::*;
 pub use restore::*;
 pub use rollout::*;
+pub use secrets::*;
 pub use service::*;
 pub use splice_proto::{
     frame::Protocol as Scheme,

@@ -20,11 +20,14 @@ pub fn strip_process_output(reason: &str) -> &str {
 pub const RESTORE_FAILURE_REASON: &str = "the target cannot restore the checkpoint";
 /// The start of the reason of an exit whose status the agent could not collect.
 pub const UNKNOWN_EXIT_REASON: &str = "the process exited";
+const KILL_MARKER: &str = "(SIGKILL)";
+pub(crate) const REASON_MARKERS: [&str; 4] =
+    [OUTPUT_SEPARATOR, RESTORE_FAILURE_REASON, UNKNOWN_EXIT_REASON, KILL_MARKER];
 
 /// Returns whether `reason` describes an exit by SIGKILL, or one that the loss of the host explains.
 pub fn is_external_kill(reason: &str) -> bool {
     let reason = strip_process_output(reason);
-    reason.contains("(SIGKILL)") || reason.contains(UNKNOWN_EXIT_REASON)
+    reason.contains(KILL_MARKER) || reason.contains(UNKNOWN_EXIT_REASON)
 }
 
 /// A fact about the instance that the caller's certificate names.

@@ -15,9 +15,18 @@ impl ServiceRecord {
     pub fn handle_instance_report(
         &mut self,
         instance_id: InstanceId,
-        report: InstanceReport,
+        mut report: InstanceReport,
         cluster: &mut Cluster,
     ) {
+        if let InstanceReport::Aborted { reason, .. }
+        | InstanceReport::RefusesMoves { reason }
+        | InstanceReport::ReplicaSupport { refusal: Some(reason) }
+        | InstanceReport::ReplicaLost { reason, .. }
+        | InstanceReport::Stopped { reason } = &mut report
+            && cluster.is_version_4()
+        {
+            *reason = self.mask_environment(reason);
+        }
         match report {
             InstanceReport::Ready { pid } => self.handle_ready(instance_id, pid, cluster),
             InstanceReport::RefusesMoves { reason } => {

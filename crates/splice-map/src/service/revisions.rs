@@ -190,6 +190,12 @@ impl ServiceRecord {
         other.cloned().unwrap_or_else(|| Revision::from_spec(&self.spec))
     }
 
+    /// Masks the environment's values in `reason`. A source may quote a target of another revision.
+    pub fn mask_environment(&self, reason: &str) -> String {
+        let others = self.revisions.others.values().flat_map(|it| it.environment.values());
+        splice_api::mask_reason(reason, self.spec.environment.values().chain(others))
+    }
+
     /// Replaces the definition. A new revision is pending, unless the running one does not start.
     pub fn replace_spec(&mut self, spec: ServiceSpec, cluster: &Cluster) {
         let (previous, next) = (Revision::from_spec(&self.spec), Revision::from_spec(&spec));

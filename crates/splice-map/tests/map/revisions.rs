@@ -259,3 +259,36 @@ fn expected_version_of_a_definition_outlasts_moves() {
     let deletion = Command::DeleteService { name, expected_version };
     assert_eq!(fleet.apply(deletion).unwrap_err().code, ErrorCode::VersionMismatch);
 }
+
+#[test]
+fn text_from_an_instance_shows_no_value_of_any_revision() {
+    let mut fleet = Fleet::with_hosts(2, Default::default());
+    let build_definition = |password: &str| {
+        let variables = [("URL", format!("db://game:{password}@db")), ("STEP", "restore".into())];
+        let environment = variables.map(|(name, value)| (name.to_owned(), value)).into();
+        let spec = ServiceSpec { environment, ..build_spec("s0", "tcp://0.0.0.0:1") };
+        Command::ApplyServices(vec![spec])
+    };
+    fleet.apply(build_definition("old-horse")).unwrap();
+    fleet.run_until_idle();
+    fleet.apply(build_definition("new-staple")).unwrap();
+    let (holder_id, grant) = fleet.grant_move();
+    let text = "refused old-horse and new-staple";
+    let mut abort = build_abort(&grant, false);
+    if let InstanceReport::Aborted { reason, .. } = &mut abort {
+        *reason = format!("{RESTORE_FAILURE_REASON}: {text}");
+    }
+    fleet.report(holder_id, abort);
+    let expected = "refused ********* and **********";
+    let reason = fleet.get_move(grant.move_id).reason;
+    assert_eq!(reason, Some(format!("{RESTORE_FAILURE_REASON}: {expected}")));
+
+    let heartbeat = InstanceHeartbeat { move_blocker: Some(text.into()), ..Default::default() };
+    fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+    assert_contains(Some(format!("{:?}", fleet.get_status().problems)), expected);
+    fleet.report(holder_id, InstanceReport::RefusesMoves { reason: text.into() });
+    let error = fleet.apply(Command::RequestMove(build_move("s0"))).unwrap_err();
+    assert_contains(Some(error.message), expected);
+    fleet.report(holder_id, InstanceReport::Stopped { reason: text.into() });
+    assert_contains(fleet.get_service("s0").last_failure, expected);
+}

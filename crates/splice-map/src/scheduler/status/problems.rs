@@ -259,7 +259,7 @@ impl ProblemList {
                 && let Some((service, _)) = observation.map.find_instance(instance_id)
                 && service.is_holder(instance_id)
             {
-                let name = &service.spec.name;
+                let (name, cause) = (&service.spec.name, service.mask_environment(cause));
                 let message = format!("service {name} moves only with --force: {cause}");
                 self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
             }

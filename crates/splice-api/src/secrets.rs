@@ -2,13 +2,15 @@
 
 use std::collections::HashSet;
 
+use crate::report::REASON_MARKERS;
+
 /// Shorter values and words, such as `1` or `off`, would mask unrelated text.
 const MIN_WORD_BYTES: usize = 4;
 /// Any part of a value that is this long is masked, since programs print secrets cut short.
-pub(super) const FRAGMENT_BYTES: usize = 6;
+pub const FRAGMENT_BYTES: usize = 6;
 
 /// Replaces each fragment of `values`, and each of their short words, with asterisks.
-pub(super) fn mask_secrets<'a>(text: &[u8], values: impl Iterator<Item = &'a String>) -> Vec<u8> {
+pub fn mask_secrets<'a>(text: &[u8], values: impl Iterator<Item = &'a String>) -> Vec<u8> {
     let mut fragments = HashSet::new();
     for value in values.map(String::as_bytes) {
         fragments.extend(value.windows(FRAGMENT_BYTES));
@@ -22,6 +24,15 @@ pub(super) fn mask_secrets<'a>(text: &[u8], values: impl Iterator<Item = &'a Str
         }
     }
     masked
+}
+
+/// Like [`mask_secrets`], but keeps the fixed phrases by which control classifies a `reason`.
+pub fn mask_reason<'a>(reason: &str, values: impl Iterator<Item = &'a String>) -> String {
+    let mut masked = mask_secrets(reason.as_bytes(), values);
+    for (index, marker) in REASON_MARKERS.into_iter().flat_map(|it| reason.match_indices(it)) {
+        masked[index..index + marker.len()].copy_from_slice(marker.as_bytes());
+    }
+    String::from_utf8_lossy(&masked).into_owned()
 }
 
 #[test]
