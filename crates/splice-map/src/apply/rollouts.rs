@@ -83,6 +83,9 @@ impl RouteMap {
                 let previous = trial.map_or(service.revisions.running, |trial| trial.previous);
                 let deployment = Deployment { version, previous, revision_index };
                 service.revisions.record_deployment(deployment, cluster);
+                if cluster.is_version_4() {
+                    service.deploy_unless_started(cluster);
+                }
             }
         });
         Ok(Reply::Plan(plan))

@@ -196,8 +196,9 @@ impl RouteMap {
             && (!record.request.force || self.cluster.is_version_4());
         let Some(id) = record.status.operation_id else {
             // A holder that asks for a move is about to end, so it has nothing to lose.
-            return (is_failed && record.goal == MoveGoal::UseLatest)
-                .then_some(Withdrawal::RefuseFailedProgram);
+            let can_stay = record.goal == MoveGoal::UseLatest
+                || record.departure.is_some_and(|it| !it.is_terminating);
+            return (is_failed && can_stay).then_some(Withdrawal::RefuseFailedProgram);
         };
         let operation = self.cluster.operations.get(&id)?;
         if build == service.revisions.running {

@@ -213,10 +213,17 @@ impl ServiceRecord {
         revisions.others.insert(revisions.latest_index, previous);
         revisions.latest_index = revisions.insert_other(next);
         revisions.others.remove(&revisions.latest_index);
+        if !(revisions.is_latest_failed && cluster.is_version_4()) || self.is_deleted {
+            self.deploy_unless_started(cluster);
+        }
+    }
+
+    /// Makes the latest revision the running one, if the service cannot start with that.
+    pub fn deploy_unless_started(&mut self, cluster: &Cluster) {
         let is_failing = self.holder_epoch == Epoch(0) || self.recovery.failure_count > 1;
         if self.route.holder.is_none() && (is_failing || self.is_deleted) {
-            revisions.running.revision_index = revisions.latest_index;
-            revisions.is_latest_failed = false;
+            self.revisions.running.revision_index = self.revisions.latest_index;
+            self.revisions.is_latest_failed = false;
             self.trial.take_if(|_| cluster.is_version_3());
         }
     }

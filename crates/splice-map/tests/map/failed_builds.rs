@@ -190,3 +190,44 @@ fn service_that_finishes_or_is_deleted_fails_no_operation() {
         assert_eq!(operation.total_count, 1);
     }
 }
+
+#[test]
+fn only_a_terminating_holder_moves_to_a_failed_program() {
+    let mut fleet = Fleet::with_programs(5, Some("h0"));
+    fleet.program_digest = Some(2);
+    assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
+    let name = fleet.list_holders(|it| !is_replaced(it)).remove(0).service_name;
+    let (Service { service_id, epoch, .. }, holder) =
+        (fleet.get_service(&name), fleet.get_holder(&name));
+    let step = splice_map::RecoveryStep::MoveUnreachableHolder { service_id, epoch };
+    fleet.apply(step.into()).unwrap();
+    fleet.run_until_idle();
+    assert_eq!(fleet.get_holder(&name), holder);
+    fleet.report(holder.instance_id, InstanceReport::MoveRequested);
+    fleet.run_until_idle();
+    assert_ne!(fleet.get_holder(&name), holder);
+}
+
+#[test]
+fn only_a_rollout_deploys_a_failed_revision_to_a_service_that_cannot_start() {
+    let mut fleet = Fleet::with_programs(1, None);
+    fleet.set_command(0..1, "bad");
+    assert!(!fleet.run_operation(build_rollout(), is_bad_build).has_succeeded());
+    fleet.set_command(0..1, "server");
+    let fail_starts = |fleet: &mut Fleet| {
+        let mut programs = BTreeSet::new();
+        for _ in 0..100 {
+            fleet.tick();
+            for (_, instance) in fleet.list_instances() {
+                fleet.report_exit(instance.instance_id);
+                programs.extend(instance.command);
+            }
+        }
+        Vec::from_iter(programs)
+    };
+    fail_starts(&mut fleet);
+    fleet.set_command(0..1, "bad");
+    assert_eq!(fail_starts(&mut fleet), ["server"]);
+    assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
+    assert_eq!(fleet.count_holders("bad"), 1);
+}
