@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use splice_api::{AddressPolicy, ApiError, ErrorCode};
+use splice_api::{AddressPolicy, ApiError, ErrorCode, OperationId};
 use splice_proto::id::ServiceId;
 
 use super::check_range;
@@ -103,15 +103,28 @@ impl RouteMap {
         if !self.cluster.is_version_4() {
             return service.get_admissible_move().filter(is_due);
         }
-        service.iter_admissible_moves().filter(is_due).find(|record| {
-            let id = record.status.operation_id;
-            let active_moves = self.iter_in_transition().filter_map(ServiceRecord::get_active_move);
-            id.and_then(|id| self.cluster.operations.get(&id)?.max_concurrent_moves).is_none_or(
-                |limit| {
-                    active_moves.filter(|it| it.status.operation_id == id).count() < limit as usize
-                },
-            )
-        })
+        // A holder that got SIGTERM exits before long, and no preemption would make room for it.
+        let mut due_moves = service.iter_admissible_moves().filter(is_due);
+        due_moves
+            .find(|it| it.is_terminating() || self.has_move_budget(service, it.status.operation_id))
+    }
+
+    /// Returns whether the fleet, the group of `service` and the operation allow one more move.
+    fn has_move_budget(&self, service: &ServiceRecord, operation_id: Option<OperationId>) -> bool {
+        let (mut fleet_count, mut group_count, mut operation_count) = (0, 0, 0);
+        for other in self.iter_in_transition() {
+            let Some(record) = other.get_active_move() else { continue };
+            fleet_count += 1;
+            group_count += u32::from(other.spec.group_name() == service.spec.group_name());
+            operation_count += u32::from(record.status.operation_id == operation_id);
+        }
+        let operation = operation_id.and_then(|id| self.cluster.operations.get(&id));
+        let budgets = self.cluster.move_budgets;
+        fleet_count < budgets.max_active_moves.get()
+            && group_count < budgets.max_moves_per_gateway.get()
+            && operation
+                .and_then(|it| it.max_concurrent_moves)
+                .is_none_or(|it| operation_count < it)
     }
 
     fn find_joinable_service(
@@ -131,7 +144,9 @@ impl RouteMap {
             service.recovery.launch_due_at_ms <= now_ms || self.cluster.is_version_1();
         let needs_instance = (service.needs_first_instance() && is_launch_due)
             || self.find_due_move(service, now_ms).is_some()
-            || (replace_holder && service.is_idle());
+            || (replace_holder
+                && service.is_idle()
+                && (!self.cluster.is_version_4() || self.has_move_budget(service, None)));
         needs_instance.then_some(service).ok_or_else(|| {
             let message = format!("service {} needs no new instance now", service.spec.name);
             ApiError::new(ErrorCode::NoVacancy, message)

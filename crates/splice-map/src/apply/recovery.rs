@@ -5,7 +5,7 @@ use serde_with::As;
 use splice_api::{AgentInventory, GatewayInventory, InstanceInventory};
 use splice_proto::id::{Epoch, Incarnation, InstanceId, ServiceId};
 
-use crate::{Command, Decision, HolderFault, ObservedSilences, RouteMap, Stored};
+use crate::{Command, Decision, HolderFault, MoveBudgets, ObservedSilences, RouteMap, Stored};
 
 /// A decision that concerns a failed node or holder. The log stores the variants by position.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub enum RecoveryStep {
     RecordSilences(ObservedSilences),
     /// Starts an instance on the quarantined `host`, to learn whether it can replace a missing holder.
     ProbeHost { service_id: ServiceId, host: String },
+    /// Replaces the budgets for joining instances by those of the leader.
+    RecordMoveBudgets(MoveBudgets),
 }
 
 impl From<RecoveryStep> for Decision {
@@ -169,6 +171,7 @@ impl RouteMap {
             RecoveryStep::RecordInstanceInventory { service_id, instance_id, inventory } => {
                 self.record_instance_inventory(service_id, instance_id, inventory)
             }
+            RecoveryStep::RecordMoveBudgets(budgets) => self.cluster.move_budgets = budgets,
             RecoveryStep::AdmitUsers => self.admit_users(),
             RecoveryStep::RecordSilences(silences) => self.cluster.observed_silences = silences,
             RecoveryStep::ProbeHost { service_id, host } => {

@@ -426,16 +426,15 @@ impl<'a> MovePlanner<'a, '_> {
         let in_flight = moves.filter(|record| record.attempt.is_some());
         let testing = (self.observation.map.cluster.watches.iter())
             .filter_map(|(&id, watch)| self.observation.is_testing_builds(id, watch).then_some(id));
-        // Under `max_concurrent_moves`, nothing is in flight until the next standby asks to join.
+        // Under a budget, nothing is in flight until the next standby asks to join.
         let Observation { map, config, .. } = self.observation;
         let joining = (map.iter_in_transition().filter(|service| !service.has_agent()))
             .flat_map(|service| &service.moves)
             .filter_map(|record| record.status.operation_id)
             .filter(|id| {
                 let activated_at_ms = map.cluster.watches.get(id).and_then(|it| it.activated_at_ms);
-                map.cluster.operations.get(id).is_some_and(|it| it.max_concurrent_moves.is_some())
-                    && activated_at_ms
-                        .is_some_and(|it| self.observation.is_recent(it, config.queue_timeout_ms))
+                activated_at_ms
+                    .is_some_and(|it| self.observation.is_recent(it, config.queue_timeout_ms))
             });
         in_flight
             .chain(self.iter_admitted())

@@ -80,7 +80,25 @@ pub struct SchedulerConfig {
     pub max_fenced_hosts_per_hour: NonZeroU32,
 }
 
+/// The part of the leader's [`SchedulerConfig`] by which the map admits the moves of joining instances.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveBudgets {
+    pub max_active_moves: NonZeroU32,
+    pub max_moves_per_gateway: NonZeroU32,
+}
+
+impl Default for MoveBudgets {
+    fn default() -> Self {
+        SchedulerConfig::default().get_move_budgets()
+    }
+}
+
 impl SchedulerConfig {
+    pub(crate) fn get_move_budgets(&self) -> MoveBudgets {
+        let Self { max_active_moves, max_moves_per_gateway, .. } = *self;
+        MoveBudgets { max_active_moves, max_moves_per_gateway }
+    }
+
     /// Describes a setting with which healthy nodes would be silent, or no move could succeed.
     pub fn find_invalid_setting(&self) -> Option<String> {
         let heartbeat_ms = HEARTBEAT_INTERVAL.as_millis() as u64;

@@ -34,7 +34,7 @@ use splice_api::{
 };
 use splice_proto::id::{InstanceId, ServiceId};
 
-pub use self::config::SchedulerConfig;
+pub use self::config::{MoveBudgets, SchedulerConfig};
 use self::{
     canaries::ProvenBatches,
     client_errors::ErrorLog,
@@ -227,6 +227,13 @@ impl Scheduler {
         }
         self.adoption_started_at_ms = now_ms;
         let mut decisions = Vec::new();
+        let budgets = self.config.get_move_budgets();
+        if budgets != map.cluster.move_budgets
+            && !map.index.join_tokens.is_empty()
+            && map.cluster.is_version_4()
+        {
+            decisions.push(crate::RecoveryStep::RecordMoveBudgets(budgets).into());
+        }
         // This precedes the passing of trials, which would admit the next batch.
         if should_balance {
             self.errors.check_targets(observation, &self.proven_batches, &mut decisions);

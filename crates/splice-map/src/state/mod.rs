@@ -99,6 +99,8 @@ pub(crate) struct Cluster {
     /// The cluster has never had a service.
     #[serde(with = "As::<crate::Since4>")]
     pub is_unused: bool,
+    #[serde(with = "As::<crate::Since4>")]
+    pub move_budgets: crate::MoveBudgets,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -69,3 +69,27 @@ fn join_respects_the_concurrency_of_its_operation() {
     fleet.report(holder, InstanceReport::MoveRequested);
     join_service(&mut fleet, 2).unwrap();
 }
+
+#[test]
+fn join_respects_the_budgets_of_the_fleet_and_the_gateways() {
+    let one = std::num::NonZeroU32::MIN;
+    for config in [
+        SchedulerConfig { max_active_moves: one, ..Default::default() },
+        SchedulerConfig { max_moves_per_gateway: one, ..Default::default() },
+    ] {
+        let mut fleet = Fleet::with_hosts(0, config);
+        let [first, _, third] = [1, 2, 3].map(|index| start_service(&mut fleet, index));
+        fleet.start_operation(Command::Reshuffle(ReshuffleRequest::default()));
+        fleet.tick();
+        let target = join_service(&mut fleet, 1).unwrap();
+        assert_eq!(join_service(&mut fleet, 2), Err(ErrorCode::NoVacancy));
+        fleet.report(target, InstanceReport::Ready { pid: 1 });
+        let grant = fleet.get_instance_view(target).route.unwrap().pending.unwrap();
+        fleet.report(first, build_release(&grant, 0));
+        join_service(&mut fleet, 2).unwrap();
+        assert_eq!(join_service(&mut fleet, 3), Err(ErrorCode::NoVacancy));
+        // A holder that got SIGTERM cannot wait.
+        fleet.report(third, InstanceReport::MoveRequested);
+        join_service(&mut fleet, 3).unwrap();
+    }
+}
