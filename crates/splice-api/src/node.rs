@@ -140,6 +140,8 @@ pub struct GatewayHeartbeat {
     pub release: Option<crate::Release>,
     /// Neither this process nor an old one that still serves clients is of release 0.2.0.
     pub supports_replicas: bool,
+    /// The services whose holder has announced its finish on a link, each with that holder's generation.
+    pub finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
 }
 
 /// Why a gateway cannot accept a service's clients.

@@ -29,6 +29,8 @@ pub struct Service {
     route: Mutex<Option<Route>>,
     /// The latest holder that a worker has followed. It is ahead of `route` while the map is stale.
     pub(crate) followed_holder: Mutex<Option<(Generation, Placement)>>,
+    /// The latest generation whose holder has announced its finish.
+    pub(crate) finished_generation: Mutex<Option<Generation>>,
     /// The workers that have carried its connections. Reusing them reuses their links.
     worker_indexes: Mutex<Vec<usize>>,
     pub(crate) connection_count: AtomicUsize,
@@ -64,6 +66,7 @@ impl Service {
             name,
             route: Mutex::new(Some(route)),
             followed_holder: Mutex::default(),
+            finished_generation: Mutex::default(),
             worker_indexes: Mutex::default(),
             connection_count: AtomicUsize::new(0),
             traffic: SharedTraffic::default(),

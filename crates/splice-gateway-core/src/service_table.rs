@@ -13,7 +13,7 @@ use splice_api::{
     GatewayGroup, GatewayInventory, GatewayService, GatewayView, ListenUrl, MIN_RESTORED_VERSION,
     WatchEvent,
 };
-use splice_proto::id::{Incarnation, InstanceId, MapVersion, ServiceId};
+use splice_proto::id::{Generation, Incarnation, InstanceId, MapVersion, ServiceId};
 
 use crate::{
     directory::{Directory, Entries},
@@ -200,6 +200,14 @@ impl ServiceTable {
                 || service.last_holder_answer.lock().is_some_and(is_unreported)
         };
         self.suspects.iter().copied().filter(is_reachable).collect()
+    }
+
+    /// Returns `finished_generations` of a `GatewayHeartbeat`. Call it after reading the applied
+    /// version, so that the heartbeat that confirms a fence has each finish that preceded it.
+    pub fn list_finished_generations(&self) -> BTreeMap<ServiceId, Generation> {
+        self.iter_services()
+            .filter_map(|service| Some((service.id, (*service.finished_generation.lock())?)))
+            .collect()
     }
 
     /// Records that the heartbeat that was built at `build_time` has been accepted.

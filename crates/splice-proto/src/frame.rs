@@ -24,6 +24,8 @@ pub const INITIAL_CREDIT: u32 = 512;
 
 /// As the payload of a gateway's `Acknowledge`, it asks the holder to announce its replicas again.
 pub(crate) const REPLICAS_REQUEST: &[u8] = &[0];
+/// As the payload of a holder's `Ping`, it says that the service has finished.
+pub(crate) const FINISH_NOTICE: &[u8] = &[0];
 
 const LENGTH_BYTES: usize = 2;
 

@@ -101,6 +101,10 @@ impl ProcessTable {
             let latest = process.heartbeat.as_ref();
             heartbeat.supports_replicas &= latest.is_some_and(|(_, it)| it.supports_replicas);
             heartbeat.release = heartbeat.release.min(latest.and_then(|(_, it)| it.release));
+            let finishes = latest.iter().flat_map(|(_, it)| &it.finished_generations);
+            for (&service_id, &generation) in finishes {
+                heartbeat.finished_generations.entry(service_id).or_insert(generation);
+            }
             if let Some((_, other)) = latest.filter(|(time, _)| now < *time + MAX_SUMMARY_AGE) {
                 heartbeat.link_count += other.link_count;
                 heartbeat.budget_used_bytes += other.budget_used_bytes;

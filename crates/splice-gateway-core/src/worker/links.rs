@@ -178,6 +178,10 @@ impl<L: Copy> WorkerCore<L> {
                     backend.record_move(freeze_duration, self.now);
                     self.actions.push_back(Action::Record(Observation::Moved));
                 }
+                upstream::Action::Finished { generation } => {
+                    let mut latest = backend.service.finished_generation.lock();
+                    *latest = latest.max(Some(generation));
+                }
                 upstream::Action::Ready => {}
             }
         }

@@ -392,6 +392,7 @@ impl Session {
                     self.lifecycle.get() != Lifecycle::Running || data_path.admission.is_full(),
                 )
             },
+            finished_generations: services.list_finished_generations(),
             relayed_refusals: services.fences.list_acknowledged_versions(),
             ..GatewayHeartbeat::default()
         };

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{AgentInventory, GatewayInventory, InstanceInventory};
-use splice_proto::id::{Epoch, Incarnation, InstanceId, ServiceId};
+use splice_proto::id::{Epoch, Generation, Incarnation, InstanceId, ServiceId};
 
 use crate::{Command, Decision, HolderFault, MoveBudgets, ObservedSilences, RouteMap, Stored};
 
@@ -57,6 +57,8 @@ pub enum RecoveryStep {
     ProbeHost { service_id: ServiceId, host: String },
     /// Replaces the budgets for joining instances by those of the leader.
     RecordMoveBudgets(MoveBudgets),
+    /// A gateway has heard from the holder that the service has finished in `generation`.
+    RecordFinish { service_id: ServiceId, generation: Generation },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -178,6 +180,13 @@ impl RouteMap {
                 if self.accepts_instance(&host) {
                     self.update_service(service_id, |it, cluster| it.launch_probe(&host, cluster));
                 }
+            }
+            RecoveryStep::RecordFinish { service_id, generation } => {
+                self.update_service(service_id, |service, cluster| {
+                    if service.can_finish_in(generation) {
+                        service.record_finish(cluster);
+                    }
+                });
             }
             RecoveryStep::FinishAdoption => self.finish_adoption(),
             // `Self::set_time` has applied it.

@@ -234,6 +234,7 @@ impl Scheduler {
         {
             decisions.push(crate::RecoveryStep::RecordMoveBudgets(budgets).into());
         }
+        observation.check_finishes(&mut decisions);
         // This precedes the passing of trials, which would admit the next batch.
         if should_balance {
             self.errors.check_targets(observation, &self.proven_batches, &mut decisions);

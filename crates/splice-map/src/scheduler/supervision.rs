@@ -2,12 +2,14 @@
 //!
 //! A timeout here may abandon a target. It never begins a takeover or ends a fence.
 
+use std::collections::BTreeSet;
+
 use splice_api::MovePhase;
 use splice_proto::id::MapVersion;
 
 use super::Observation;
 use crate::{
-    Decision,
+    Decision, RecoveryStep,
     service::{MoveRecord, ServiceRecord},
 };
 
@@ -36,6 +38,21 @@ impl Observation<'_> {
                 }
             }
         }
+    }
+
+    /// Records the finishes that only gateways have heard of. A fence needs a heartbeat of each
+    /// gateway, so this precedes the first holder of the next generation.
+    pub fn check_finishes(&self, decisions: &mut Vec<Decision>) {
+        let gateways = self.map.cluster.iter_gateways().filter(|_| self.map.cluster.is_version_4());
+        let heartbeats = gateways.filter_map(|(_, gateway)| self.get_gateway_load(gateway));
+        let finishes: BTreeSet<_> = (heartbeats.flat_map(|it| &it.finished_generations))
+            .filter(|&(id, &generation)| {
+                self.map.services.get(id).is_some_and(|it| it.can_finish_in(generation))
+            })
+            .collect();
+        decisions.extend(finishes.into_iter().map(|(&service_id, &generation)| {
+            Decision::from(RecoveryStep::RecordFinish { service_id, generation })
+        }));
     }
 
     /// Advances the takeovers, launches, admitted moves and policy rounds that are due.

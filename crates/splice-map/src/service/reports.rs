@@ -3,7 +3,7 @@
 use splice_api::{
     AddressState, AgentReport, Directive, HandoverStatistics, InstanceReport, ReplicaState,
 };
-use splice_proto::id::{Epoch, InstanceId};
+use splice_proto::id::{Epoch, Generation, InstanceId};
 
 use super::ServiceRecord;
 use super::{moves::AttemptFailure, replica::ReplicaRecord};
@@ -164,6 +164,19 @@ impl ServiceRecord {
         {
             return;
         }
+        self.record_finish(cluster);
+    }
+
+    /// Returns whether a finish in `generation` is unrecorded, and no later one has had a holder.
+    pub fn can_finish_in(&self, generation: Generation) -> bool {
+        let is_latest = match self.route.holder {
+            Some(_) => self.route.generation == generation,
+            None => self.route.generation.0.checked_sub(1) == Some(generation.0),
+        };
+        is_latest && !self.is_deleted && !self.recovery.is_finished
+    }
+
+    pub fn record_finish(&mut self, cluster: &mut Cluster) {
         self.definition_version.get_or_insert(self.version);
         (self.recovery.is_finished, self.version) = (true, cluster.version);
         // A template's label already tells a restore that the service is a match.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{Holder, OwnedTunnel, Owner, Phase, find_tunnel};
 use crate::{
-    frame::{AbortReason, Decoded, Hello, LinkMessage, Message, ProtocolError, REPLICAS_REQUEST},
+    frame::{AbortReason, Decoded, FINISH_NOTICE, Hello, LinkMessage, Message, ProtocolError, REPLICAS_REQUEST},
     id::{LinkId, TunnelId},
     link::CloseReason,
     route::Placement,
@@ -188,6 +188,9 @@ impl<T> Holder<T> {
             }
             if self.are_datagrams_paused {
                 link.link.send_message(LinkMessage::PauseDatagrams(true));
+            }
+            if self.is_finish_announced {
+                link.link.send_with_payload(LinkMessage::Ping, FINISH_NOTICE);
             }
             owned.link_id = Some(id);
             owned.owner.process = hello.gateway;

@@ -25,7 +25,7 @@ use replica::{HeaderVersion, Promotion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
+    frame::{AbortReason, FINISH_NOTICE, GatewayProcess, Hello, LinkMessage},
     id::{Epoch, Generation, Incarnation, InstanceId, LinkId, MoveId, ServiceId, TunnelId},
     interval_request::RequestedInterval,
     link::{CloseReason, Link},
@@ -59,6 +59,7 @@ pub struct Holder<T> {
     min_extension_epoch: Option<Epoch>,
     /// The replicas that gateways dial if they lose this holder.
     announced_replicas: Vec<Placement>,
+    is_finish_announced: bool,
     roster: GatewayRoster,
     /// Known from the first route or from the checkpoint.
     service_id: Option<ServiceId>,
@@ -170,6 +171,7 @@ impl<T> Holder<T> {
             old_placements: Vec::new(),
             min_extension_epoch: None,
             announced_replicas: Vec::new(),
+            is_finish_announced: false,
             roster: GatewayRoster::default(),
             service_id: None,
             refusals: Refusals::default(),
@@ -297,6 +299,15 @@ impl<T> Holder<T> {
             {
                 link.link.send_message(LinkMessage::PauseDatagrams(is_paused));
             }
+        }
+    }
+
+    /// Tells each gateway that the service has finished, ahead of any frame that is logged later.
+    /// The gateways tell control, which this instance may never reach again.
+    pub fn announce_finish(&mut self) {
+        self.is_finish_announced = true;
+        for (_, link) in self.links.iter_mut().filter(|(_, it)| it.attached_tunnel_id().is_some()) {
+            link.link.send_with_payload(LinkMessage::Ping, FINISH_NOTICE);
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use super::{Action, Dialer, Upstream, find_dialer, flush::FlushProgress};
 use crate::{
-    frame::{AbortReason, Decoded, LinkMessage, Message, ProtocolError},
+    frame::{AbortReason, Decoded, FINISH_NOTICE, LinkMessage, Message, ProtocolError},
     id::{LinkId, TunnelId},
     link::CloseReason,
     route::Placement,
@@ -69,7 +69,12 @@ impl<T> Upstream<T> {
                     link.wire_version = version
                 }
                 Message::Link(LinkMessage::Skip(byte_count)) => link.skip_input(byte_count),
-                Message::Link(LinkMessage::Ping) => link.send_acknowledgement(self.tunnel.as_mut()),
+                Message::Link(LinkMessage::Ping) => {
+                    link.send_acknowledgement(self.tunnel.as_mut());
+                    if payload == FINISH_NOTICE && self.is_holder_link(id) {
+                        self.actions.push_back(Action::Finished { generation: self.generation });
+                    }
+                }
                 Message::Link(LinkMessage::Standby) if self.is_holder_link(id) => {
                     self.handle_replicas(payload)
                 }

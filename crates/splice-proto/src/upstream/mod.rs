@@ -76,6 +76,8 @@ pub enum Action<T> {
     Reset { reason: AbortReason, streams: Vec<(StreamId, T)> },
     /// The holder changed. `freeze_duration` is known if the source's release arrived first.
     Moved { epoch: Epoch, freeze_duration: Option<Duration> },
+    /// The service has finished in `generation`. Report that to control until it deletes the service.
+    Finished { generation: Generation },
 }
 
 impl<T> Upstream<T> {

@@ -72,6 +72,7 @@ impl Context {
     }
 
     fn start_finish(&mut self, is_inherited: bool) {
+        self.holder.announce_finish();
         self.finish = Some(Finish {
             deadline: self.now + self.options.finish_timeout,
             undrained_tunnels: self.holder.tunnels().map(Tunnel::id).collect(),

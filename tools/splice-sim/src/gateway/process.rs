@@ -140,6 +140,7 @@ impl Process {
                 .list_reachable_suspects(self.settings.ping_interval, environment.now()),
             supports_extended_urls: true,
             supports_replicas: true,
+            finished_generations: self.services.list_finished_generations(),
             relayed_refusals: self.services.fences.list_acknowledged_versions(),
             budget_limit_bytes: self.settings.budget.limit() as u64,
             ..GatewayHeartbeat::default()

@@ -163,6 +163,8 @@ define_layouts! {
         release: Option<Release>,
         #[serde(with = "As::<Since3>")]
         supports_replicas: bool,
+        #[serde(with = "As::<crate::Since4>")]
+        finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
     }
 
     struct ListenError {
