@@ -262,9 +262,17 @@ async fn enforce_directive(
     process: &Process,
 ) {
     wait_for_directive(assignment.clone(), |directive| directive != Directive::Run).await;
+    let retire_timeout = async {
+        loop {
+            sleep(Duration::from_millis(host.get_config().retire_timeout_ms)).await;
+            if !assignment.borrow().is_redirect_extended {
+                break;
+            }
+        }
+    };
     tokio::select! {
-        () = wait_for_directive(assignment, |directive| directive == Directive::Stop) => {}
-        () = sleep(Duration::from_millis(host.get_config().retire_timeout_ms)) => {
+        () = wait_for_directive(assignment.clone(), |directive| directive == Directive::Stop) => {}
+        () = retire_timeout => {
             tracing::warn!("the retired instance did not exit within retire_timeout_ms");
         }
     }

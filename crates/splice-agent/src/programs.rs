@@ -231,6 +231,7 @@ mod tests {
             directive: Directive::Run,
             pid: None,
             program_digest: None,
+            is_redirect_extended: false,
         })
     }
 

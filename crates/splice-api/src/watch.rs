@@ -186,6 +186,9 @@ pub struct AgentInstance {
     /// `AgentReport::ProgramDiffers`, and waits until this or `directive` changes.
     #[serde(default)]
     pub program_digest: Option<u64>,
+    /// It has retired, but a gateway with clients still needs its redirect, so the agent lets it run.
+    #[serde(default)]
+    pub is_redirect_extended: bool,
 }
 
 /// What must happen to an instance's process.

@@ -267,6 +267,7 @@ impl RouteMap {
             directive: instance.directive,
             pid: instance.pid,
             program_digest: Some(instance.build.program_digest),
+            is_redirect_extended: instance.is_redirect_extended,
         }
     }
 }

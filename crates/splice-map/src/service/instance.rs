@@ -49,6 +49,9 @@ pub(crate) struct InstanceRecord {
     /// The time from its launch to its `Ready` report.
     #[serde(with = "As::<Since4>")]
     pub start_duration_ms: Option<u64>,
+    /// It has reported an extended redirect, which control has not ended.
+    #[serde(with = "As::<Since4>")]
+    pub is_redirect_extended: bool,
 }
 
 /// Where a new instance runs.
@@ -81,6 +84,7 @@ impl InstanceRecord {
         (self.id(), self.directive, self.pid) == (other.id(), other.directive, other.pid)
             && self.addresses == other.addresses
             && self.build == other.build
+            && self.is_redirect_extended == other.is_redirect_extended
     }
 }
 
@@ -126,6 +130,7 @@ impl ServiceRecord {
             can_checkpoint_in_move: None,
             promotion_epoch: None,
             start_duration_ms: None,
+            is_redirect_extended: false,
         }
     }
 

@@ -27,7 +27,10 @@ impl ServiceRecord {
     /// Ends the extended redirects of the placements below `epoch`.
     pub fn end_redirects(&mut self, epoch: Epoch, cluster: &Cluster) {
         self.redirects.min_epoch = self.redirects.min_epoch.max(epoch);
-        self.redirects.route_version.take_if(|_| epoch == self.holder_epoch);
+        if epoch == self.holder_epoch {
+            self.redirects.route_version = None;
+            self.instances.iter_mut().for_each(|instance| instance.is_redirect_extended = false);
+        }
         self.view_version = cluster.version;
     }
 
@@ -42,6 +45,9 @@ impl ServiceRecord {
             return;
         }
         self.redirects.route_version = Some(self.route.version);
+        if let Some(instance) = self.get_instance_mut(instance_id) {
+            instance.is_redirect_extended = instance.directive == Directive::Retire;
+        }
         let is_from_placement = |record: &&MoveRecord| {
             record
                 .attempt

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Action, ExitReason, Holder, Phase};
+use super::{Action, ExitReason, Holder, Phase, timers::select_timeout};
 use crate::{
     id::{Epoch, TunnelId},
     route::Placement,
@@ -10,8 +10,6 @@ use crate::{
 
 /// A gateway whose link broke dials again within this time.
 const REDIAL_PERIOD: Duration = Duration::from_millis(500);
-/// How long a redirect waits for a gateway with clients. It is below the agent's `retire_timeout_ms`.
-const MAX_EXTENSION: Duration = Duration::from_secs(25);
 
 #[derive(Debug)]
 pub(super) struct OldPlacement {
@@ -65,19 +63,20 @@ impl<T> Holder<T> {
     pub(super) fn end_redirects(&mut self, is_over: impl Fn(&OldPlacement) -> bool) {
         let is_released = matches!(self.phase, Phase::Released { .. });
         self.old_placements.retain_mut(|old| {
-            let mut owners =
-                old.awaited_tunnels.iter().filter_map(|id| Some(&self.tunnels.get(id)?.owner));
-            let is_needed =
-                self.min_extension_epoch.is_some_and(|epoch| epoch <= old.placement.epoch)
-                    && owners.any(|owner| {
-                        !owner.is_lost && !self.roster.is_removed(owner.process.incarnation)
-                    });
+            // After its tunnel timeout, a gateway has no clients left at the new holder.
+            let extension = (old.awaited_tunnels.iter())
+                .filter_map(|id| Some(&self.tunnels.get(id)?.owner))
+                .filter(|owner| !owner.is_lost && !self.roster.is_removed(owner.process.incarnation))
+                .map(|owner| select_timeout(owner.tunnel_timeout_ms, self.settings.tunnel_timeout))
+                .max()
+                .filter(|_| self.min_extension_epoch.is_some_and(|it| it <= old.placement.epoch));
+            let is_needed = extension.is_some();
             if !is_over(old) && (is_needed || !old.is_extended) {
                 return true;
             }
             let should_extend = is_needed && !old.is_extended;
             self.actions.push_back(if should_extend {
-                (old.is_extended, old.deadline) = (true, Some(self.now + MAX_EXTENSION));
+                (old.is_extended, old.deadline) = (true, extension.map(|it| self.now + it));
                 Action::RedirectExtended { epoch: old.placement.epoch }
             } else if is_released && old.placement == self.placement {
                 Action::Exit(ExitReason::Moved)

@@ -52,7 +52,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.context.holder.handle_refusals(&view.refusals);
         self.handle_replica_view(view, driver);
         self.context.holder.set_min_extension_epoch(view.min_redirect_epoch);
-        self.limit_redirects();
         self.context.holder.handle_route(route);
         self.context.holder.handle_route_propagated(view.propagated_epoch);
         self.apply_actions(driver);
@@ -87,15 +86,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         tracing::info!(should_wait, "received SIGTERM");
         self.lifecycle.termination_deadline =
             Some(if should_wait { now + options.termination_timeout } else { now });
-        self.limit_redirects();
         self.advance_termination(driver);
-    }
-
-    /// An extended redirect would delay the shutdown of the host.
-    fn limit_redirects(&mut self) {
-        if self.lifecycle.termination_deadline.is_some() {
-            self.context.holder.set_min_extension_epoch(None);
-        }
     }
 
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.
@@ -151,7 +142,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let Some(deadline) = self.lifecycle.termination_deadline else { return };
         let now = self.context.now;
         if deadline <= now {
-            self.request_exit(StopReason::Terminated);
+            let has_moved = self.tasks.is_none() && self.context.holder.is_paused_for_move();
+            self.request_exit(if has_moved { StopReason::Moved } else { StopReason::Terminated });
         } else if self.context.is_active()
             && !self.context.is_finishing()
             && self.lifecycle.next_move_request <= Some(now)
