@@ -18,10 +18,9 @@ pub const MAX_STEP_MS: usize = 12;
 const PROTECTION_TIMEOUT_MS: u64 = 30_000;
 /// After this long with the same instances, no earlier fault still has an effect.
 const SETTLE_TIME_MS: u64 = 300;
-/// Every service runs outside a failed host within this time after control is available, plus
-/// what earlier delays have added to the instances' timeouts.
+/// Every service runs outside a failed host within this time after control is available.
 const FAILOVER_TIMEOUT_MS: u64 = 1_500;
-/// The limit of that addition, whatever the instances report: their timeout grows from 0.2 to 1 s.
+/// The most that earlier delays may add to the instances' timeout, which grows from 0.2 to 1 s.
 const MAX_EXTENSION_MS: u64 = 800;
 /// A replica that answers only probes is dropped within this time after a checkpoint.
 const STALL_TIMEOUT_MS: u64 = 2_800;
@@ -32,7 +31,9 @@ const MAX_UNACKNOWLEDGED_MS: u64 = 350;
 
 const SPIKE_COUNT: usize = 12;
 /// By then the timeouts have adapted to the spikes.
-const MAX_SPIKE_REPLACEMENT_COUNT: usize = 5;
+const MAX_SPIKE_REPLACEMENT_COUNT: usize = 4;
+/// A shorter outage of a holder is below every timeout.
+const MIN_FAILOVER_SPIKE_MS: u64 = 200;
 
 impl World {
     pub fn run_failover_rounds(&mut self) {
@@ -122,6 +123,8 @@ impl World {
         // A short pause or cut may end before any timeout. A killed host stays away for longer.
         let kind = environment.draw_index(5);
         let extension = instances.values().map(|it| it.get_timeout_extension()).max();
+        // A holder that can only send restarts its replica's timeout, so the two timeouts add up.
+        let extension = extension.filter(|_| kind == 4);
         let timeout_ms = FAILOVER_TIMEOUT_MS
             + MAX_EXTENSION_MS.min(extension.unwrap_or_default().as_millis() as u64);
         let max_extra_ms = [2_000, 5_500][usize::from(kind != 0 && environment.draw_bool(0.6))];
@@ -241,7 +244,9 @@ impl World {
             (BTreeSet::new(), self.environment.now_ms.is_multiple_of(2));
         let failover_count = self.get_service(service_id).failover_count;
         for _ in 0..SPIKE_COUNT {
-            let until_ms = self.environment.now_ms + 100 + self.environment.draw_index(900) as u64;
+            let duration_ms = 100 + self.environment.draw_index(900) as u64;
+            let until_ms = self.environment.now_ms + duration_ms;
+            let previous_count = self.get_service(service_id).failover_count;
             for (id, instance) in &mut self.instances {
                 if instance.launch.service_id == service_id {
                     instance.health.data_cut_until_ms = until_ms;
@@ -252,6 +257,11 @@ impl World {
                 }
             }
             self.run_until(until_ms + 300);
+            assert!(
+                duration_ms >= MIN_FAILOVER_SPIKE_MS
+                    || self.get_service(service_id).failover_count == previous_count,
+                "P9: a delay of {duration_ms} ms deposed a holder"
+            );
         }
         assert!(
             should_cut_control || self.get_service(service_id).failover_count == failover_count,

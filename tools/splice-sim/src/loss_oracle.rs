@@ -58,12 +58,13 @@ impl World {
     /// Panics if `command` gives up a live holder without every condition of P7.
     pub fn check_decision(&mut self, command: &Command) {
         let Command::Schedule(decision) = command else { return };
-        let (service_id, is_promotion) = match decision {
+        let (service_id, promotion) = match decision {
             Decision::DeclareHolderLost { service_id, .. }
-            | Decision::ExpireQuery { service_id, .. } => (service_id, false),
-            Decision::Replicate { service_id, step: ReplicaStep::Promote { .. } } => {
-                (service_id, true)
-            }
+            | Decision::ExpireQuery { service_id, .. } => (service_id, None),
+            Decision::Replicate {
+                service_id,
+                step: step @ (ReplicaStep::Promote { .. } | ReplicaStep::ExpireQuery { .. }),
+            } => (service_id, Some(step)),
             _ => return,
         };
         let services = self.environment.control.map.list_services();
@@ -74,14 +75,30 @@ impl World {
                 && Some(&instance.launch.placement.epoch) == epoch
         };
         if let Some(holder) = self.instances.values().find(is_holder) {
-            self.check_silence(holder);
+            let holder_id = holder.launch.placement.instance_id;
+            if let Some(ReplicaStep::ExpireQuery { .. }) = promotion {
+                return self.check_expired_query(service, holder_id);
+            }
+            self.check_silence(|path| {
+                matches!(path, Path::InstanceToControl(id) | Path::HolderToWitness(id, _) if *id == holder_id)
+            });
             self.check_outage(holder);
-            if is_promotion {
+            if promotion.is_some() {
                 self.check_replica(service);
             } else {
                 self.check_replacement(holder);
                 self.environment.count_event("fences of a live holder");
             }
+        }
+    }
+
+    /// A holder that reaches control loses a query to its replica only if no gateway hears it.
+    fn check_expired_query(&mut self, service: &Service, holder_id: InstanceId) {
+        self.check_replica(service);
+        let control = self.get_uptime(&Path::InstanceToControl(holder_id));
+        if control.delivered_after_ms + DELIVERY_TIME_MS == self.environment.now_ms {
+            self.check_silence(|path| matches!(path, Path::HolderToWitness(id, _) if *id == holder_id));
+            self.environment.count_event("failovers of a holder that reaches control");
         }
     }
 
@@ -124,12 +141,10 @@ impl World {
         self.loss_oracle.uptimes.get(path).copied().unwrap_or_default()
     }
 
-    fn check_silence(&self, holder: &Instance) {
+    fn check_silence(&self, is_holder_path: impl Fn(&Path) -> bool) {
         let (config, now_ms) = (&self.environment.control.config, self.environment.now_ms);
         for (path, uptime) in &self.loss_oracle.uptimes {
-            if let Path::InstanceToControl(id) | Path::HolderToWitness(id, _) = path
-                && *id == holder.launch.placement.instance_id
-            {
+            if is_holder_path(path) {
                 let is_silent = now_ms - uptime.delivered_after_ms >= config.holder_timeout_ms;
                 assert!(is_silent, "P7: the holder was heard within its timeout, on {path:?}");
             }

@@ -208,3 +208,20 @@ impl Instance {
         }
     }
 }
+
+#[test]
+fn checkpoint_that_waits_for_a_timer_lets_it_run_and_keeps_the_replica() {
+    use crate::{environment::Options, world::World};
+
+    let options = Options { has_replicas: true, ..Options::default() };
+    let mut world = World::new(Environment::new(0, options));
+    world.wait_for_protection();
+    let instance_ids = world.list_protected_instances().unwrap();
+    let holder = world.instances.get_mut(&instance_ids[0][0]).unwrap();
+    holder.core.service.is_awaiting_timer = true;
+    holder.core.run_task(|_, context| context.request_checkpoint());
+    world.run_until(world.environment.now_ms + 2_000);
+    assert!(!world.instances[&instance_ids[0][0]].core.service.is_awaiting_timer);
+    world.wait_for_protection();
+    assert_eq!(world.list_protected_instances(), Some(instance_ids));
+}

@@ -1,11 +1,11 @@
 //! A service that reads, writes, finishes and aborts at random.
 
-use std::{collections::BTreeMap, task::Poll};
+use std::{collections::BTreeMap, task::Poll, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use splice_api::Launch;
 use splice_sdk::{
-    Activation, ClientInfo, CloseReason, ConnectionId, Context, Result, Service, StreamId,
+    Activation, ClientInfo, CloseReason, ConnectionId, Context, Options, Result, Service, StreamId,
 };
 
 use crate::{checker::Side, environment::Environment};
@@ -31,6 +31,9 @@ pub(super) struct RandomService {
     pub should_fail_restore: bool,
     /// A checkpoint waits for the service, so it must get no event.
     is_quiescing: bool,
+    quiescing_since_ms: u64,
+    /// `poll_freeze` stays pending until a timer has run.
+    pub is_awaiting_timer: bool,
     /// True from activation or abort until the freeze, according to the checked calls.
     pub is_active: bool,
     /// The SDK contains a handler's panic, so handlers only record what the checker must see.
@@ -54,6 +57,10 @@ enum Call {
     Quiesce(bool),
     Freeze,
     Checkpoint,
+    /// `handle_abort` has ended a checkpoint, or an attempt at one.
+    CheckpointEnd,
+    /// Replication has started or ended.
+    Replication,
     Abort,
     MoveHook,
     Client(Option<Endpoint>, ClientEvent),
@@ -79,6 +86,7 @@ impl RandomService {
     /// Checks the SDK's calls since the last check against the promises.
     pub fn check_calls(&mut self, launch: &Launch, environment: &mut Environment) {
         let lineage = (launch.service_id, launch.generation);
+        let mut is_abandoned_early = false;
         for call in self.calls.drain(..) {
             match call {
                 _ if environment.checker.is_deposed(lineage, launch.placement.epoch) => {}
@@ -99,7 +107,17 @@ impl RandomService {
                     }
                 }
                 Call::Freeze => self.is_active = false,
-                Call::Quiesce(is_quiescing) => self.is_quiescing = is_quiescing,
+                Call::Quiesce(is_quiescing) => {
+                    if !std::mem::replace(&mut self.is_quiescing, is_quiescing) {
+                        self.quiescing_since_ms = environment.now_ms;
+                    }
+                }
+                Call::CheckpointEnd => {
+                    let waited = Duration::from_millis(environment.now_ms - self.quiescing_since_ms);
+                    is_abandoned_early |= std::mem::take(&mut self.is_quiescing)
+                        && waited < Options::default().freeze_timeout;
+                }
+                Call::Replication => (self.is_quiescing, is_abandoned_early) = (false, false),
                 Call::Checkpoint => {
                     assert!(!self.is_active, "P9: a checkpoint without poll_freeze")
                 }
@@ -117,6 +135,7 @@ impl RandomService {
                 }
             }
         }
+        assert!(!is_abandoned_early, "P9: a pending checkpoint ended before the freeze timeout");
     }
 
     pub fn run_connections(
@@ -251,8 +270,12 @@ impl Service for RandomService {
     }
 
     fn poll_freeze(&mut self, context: &mut Context) -> Poll<Result> {
-        self.calls.push(Call::Quiesce(self.is_busy && context.is_checkpointing()));
-        if self.is_busy {
+        if self.is_awaiting_timer {
+            context.set_timer(0, Duration::ZERO);
+        }
+        let is_pending = self.is_busy || self.is_awaiting_timer;
+        self.calls.push(Call::Quiesce(is_pending && context.is_checkpointing()));
+        if is_pending {
             return Poll::Pending;
         }
         self.calls.push(Call::Freeze);
@@ -265,7 +288,11 @@ impl Service for RandomService {
 
     fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
         self.has_replica = is_on;
-        self.calls.push(Call::Quiesce(false));
+        self.calls.push(Call::Replication);
+    }
+
+    fn handle_timer(&mut self, _: &mut Context, _: u64) {
+        self.is_awaiting_timer = false;
     }
 
     fn handle_activate(&mut self, _: &mut Context, _: Activation) {
@@ -284,9 +311,8 @@ impl Service for RandomService {
 
     fn handle_abort(&mut self, context: &mut Context) {
         self.is_preparing &= context.is_checkpointing();
-        // After a pending `poll_freeze`, this call ends the attempt at a checkpoint.
         self.calls.push(if context.is_checkpointing() {
-            Call::Quiesce(false)
+            Call::CheckpointEnd
         } else {
             Call::MoveHook
         });
