@@ -129,6 +129,11 @@ impl<T> Holder<T> {
         self.handover().filter(|it| it.grant.target.epoch == epoch).map(|handover| handover.step)
     }
 
+    /// Returns the epoch of the move whose checkpoint is taken, until its release or abort.
+    pub fn get_frozen_epoch(&self) -> Option<Epoch> {
+        self.handover().filter(|it| it.is_frozen()).map(|it| it.grant.target.epoch)
+    }
+
     /// Returns whether the pause of a move has begun, and has not ended in an abort.
     pub fn is_paused_for_move(&self) -> bool {
         let step = self.handover().map(|handover| handover.step);

@@ -68,7 +68,7 @@ impl Context {
 
     /// Aborts `stream` and drops its backlog. The client sees a TCP reset, or the QUIC error `code`.
     pub fn reset(&mut self, stream: StreamId, code: u64) {
-        self.assert_active();
+        self.ensure_active();
         self.abort_stream(stream, AbortReason::Service(code));
     }
 
@@ -81,7 +81,7 @@ impl Context {
 
     /// Closes `connection` at once with the QUIC error `code`. Undelivered output is lost.
     pub fn close_connection(&mut self, connection: ConnectionId, code: u64) {
-        self.assert_active();
+        self.ensure_active();
         self.abort_connection(connection, AbortReason::Service(code));
     }
 

@@ -36,7 +36,7 @@ impl Context {
     /// WebSockets close with status 1000, and unanswered requests get status 503. New clients are
     /// refused, and timers stop. The close handlers still run, and then `handle_stop`.
     pub fn finish_service(&mut self) {
-        self.assert_active();
+        self.ensure_active();
         if self.is_finishing() {
             return;
         }

@@ -20,6 +20,7 @@ mod sweep;
 mod table;
 
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     io,
     os::fd::{AsRawFd, BorrowedFd},
@@ -34,7 +35,7 @@ use keepalive::Keepalive;
 use mio::{Interest, Registry, unix::SourceFd};
 use queues::ClientQueues;
 use splice_api::Launch;
-use splice_proto::{holder::Holder, id::Epoch, settings::Settings, tunnel::Tunnel};
+use splice_proto::{holder::{Holder, MoveFailure}, id::Epoch, settings::Settings, tunnel::Tunnel};
 use table::{Notification, StreamState, StreamTable};
 
 use crate::{
@@ -67,8 +68,9 @@ pub(crate) struct Hooks {
 /// A call that names a closed stream or connection does nothing.
 ///
 /// # Panics
-/// Calls that change a stream, a connection or a timer panic unless [`is_active`](Self::is_active)
-/// is true. It always is in the handlers of client events and timers.
+/// Calls that change a stream, a connection or a timer panic before the activation and after the
+/// release. Between a move's snapshot and its release they abort that move.
+/// [`is_active`](Self::is_active) excludes all three, and is true in the handlers of client events and timers.
 pub struct Context {
     /// The tunnels know each stream by the number of its `StreamId` or `ConnectionId`.
     pub(crate) holder: Holder<u64>,
@@ -79,6 +81,8 @@ pub struct Context {
     /// `Some` while there is a replica. It tracks changes independently of `part_copier`.
     pub(crate) replica_copier: Option<PartCopier>,
     pub(crate) hooks: Hooks,
+    /// The service has called `hold_move` after the snapshot of a move.
+    pub(crate) has_late_hold: Cell<bool>,
     /// Control asks that the next move copy its parts at full speed.
     pub(crate) is_move_urgent: bool,
     /// The service may have changed its state since its last snapshot for a replica.
@@ -205,19 +209,23 @@ impl Context {
     ///
     /// With a replica, a hold defers the next checkpoint in the same way, and with it all output.
     pub fn hold_move(&self) -> MoveHold {
-        self.assert_active();
+        if self.holder.get_frozen_epoch().is_some() {
+            self.has_late_hold.set(true);
+        } else {
+            self.assert_active();
+        }
         self.move_holds.create_hold()
     }
 
     /// Calls `handle_timer` once, `delay` after [`now`](Self::now), on whichever instance holds
     /// the service then. It replaces an earlier timer with the same `key`.
     pub fn set_timer(&mut self, key: u64, delay: Duration) {
-        self.assert_active();
+        self.ensure_active();
         self.timers.set(key, self.now, delay);
     }
 
     pub fn cancel_timer(&mut self, key: u64) {
-        self.assert_active();
+        self.ensure_active();
         self.timers.cancel(key);
     }
 
@@ -335,6 +343,7 @@ impl Context {
             part_copier: None,
             replica_copier: None,
             hooks: Hooks::default(),
+            has_late_hold: Cell::new(false),
             replica_writer: RecordWriter::default(),
             is_move_urgent: false,
             has_service_changes: false,
@@ -400,11 +409,28 @@ impl Context {
 
     #[inline]
     fn find_stream(&mut self, stream: StreamId) -> Option<(&mut StreamState, &mut Tunnel<u64>)> {
-        self.assert_active();
+        self.ensure_active();
         self.table.find_stream(&mut self.holder, stream)
     }
 
-    /// A change after the checkpoint would be lost silently, so it is a bug in the service.
+    /// A change after the checkpoint would be lost silently, so it aborts the move.
+    #[inline]
+    fn ensure_active(&mut self) {
+        if !self.is_active() {
+            self.abort_frozen_move();
+            self.assert_active();
+        }
+    }
+
+    #[cold]
+    pub(crate) fn abort_frozen_move(&mut self) {
+        if let Some(epoch) = self.holder.get_frozen_epoch() {
+            let reason = "the service changed its Context after its snapshot".to_owned();
+            self.holder.abort_move(epoch, MoveFailure::Failed(reason));
+        }
+    }
+
+    /// An instance that does not hold the service has nothing to change, so that is a bug in the service.
     #[inline]
     fn assert_active(&self) {
         assert!(self.is_active(), "Context was changed while the instance is not active");

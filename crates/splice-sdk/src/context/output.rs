@@ -41,7 +41,7 @@ impl Context {
         streams: impl IntoIterator<Item = impl Borrow<StreamId>>,
         message: impl Into<Message<'a>>,
     ) {
-        self.assert_active();
+        self.ensure_active();
         // If `streams` panics, its recipients must not remain for the next broadcast.
         let mut recipients = std::mem::take(&mut self.output_scratch.recipients);
         let message = message.into();
@@ -107,13 +107,13 @@ impl Context {
         &mut self,
         connection: ConnectionId,
     ) -> Option<(&ConnectionState, &mut Tunnel<u64>)> {
-        self.assert_active();
+        self.ensure_active();
         let state = self.table.connections.get(&connection).filter(|state| !state.is_finished)?;
         Some((state, self.holder.tunnel_mut(state.leg.tunnel)?))
     }
 
     fn send_message(&mut self, stream: StreamId, message: Message<'_>) {
-        self.assert_active();
+        self.ensure_active();
         let Some((state, tunnel)) = self.table.find_stream(&mut self.holder, stream) else {
             return;
         };

@@ -63,6 +63,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
     }
 
     pub(super) fn read_channel(&mut self) {
+        if self.context.has_late_hold.take() {
+            self.context.abort_frozen_move();
+        }
         let Self { service, context, read_buffer, channel: Some(channel), .. } = self else {
             return;
         };

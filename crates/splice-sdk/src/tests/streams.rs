@@ -189,9 +189,19 @@ fn entries_that_close_after_their_copy_do_not_reach_the_target() {
 }
 
 #[test]
-#[should_panic(expected = "not active")]
-fn sending_after_the_checkpoint_panics() {
+fn sending_after_the_checkpoint_aborts_the_move() {
     let mut harness = Harness::new(Options::default());
+    harness.connect_client(Protocol::Tcp);
     harness.freeze_source();
     harness.context.send(FIRST_STREAM, "late");
+    let mut actions = std::iter::from_fn(|| harness.context.holder.poll_action());
+    assert!(actions.any(|it| matches!(it, splice_proto::holder::Action::Aborted { .. })));
+    assert_eq!(harness.context.offsets(FIRST_STREAM).map(|offsets| offsets.sent), Some(4));
+}
+
+#[test]
+#[should_panic(expected = "not active")]
+fn sending_before_the_activation_panics() {
+    let (_, mut target) = Harness::new(Options::default()).freeze_source();
+    target.send(FIRST_STREAM, "early");
 }
