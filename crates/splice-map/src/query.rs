@@ -109,9 +109,11 @@ impl RouteMap {
     }
 
     /// Returns whether the service exists, or is deleted and may still have an instance.
-    /// During an adoption, any service may.
+    /// During an adoption any service may, and in a new cluster that may still get a backup.
     pub fn has_service(&self, service_id: ServiceId) -> bool {
-        self.services.contains_key(&service_id) || self.cluster.adoption.is_some()
+        let awaits_restore =
+            self.cluster.is_unused && self.version() < splice_api::MIN_RESTORED_VERSION;
+        self.services.contains_key(&service_id) || self.cluster.adoption.is_some() || awaits_restore
     }
 
     /// Returns the launch of an instance that the agent of `host` has yet to start.

@@ -179,3 +179,12 @@ fn plain_websockets_share_a_port_by_server_name_but_not_with_other_schemes() {
         assert_eq!(reply.unwrap_err().code, ErrorCode::Conflict);
     }
 }
+
+#[test]
+fn new_cluster_calls_no_service_deleted_until_it_has_had_one() {
+    let mut fleet = Fleet::with_hosts(1, Default::default());
+    let unknown_id = splice_proto::id::ServiceId(1);
+    assert!(fleet.map.has_service(unknown_id));
+    fleet.create_services(1, None);
+    assert!(!fleet.map.has_service(unknown_id));
+}
