@@ -9,7 +9,7 @@ use splice_proto::id::MoveId;
 use super::{check_range, check_version, policy::compute_phase_time_ms};
 use crate::{
     Relocation, Reply, RouteMap,
-    service::{MoveGoal, MoveRecord, MoveSchedule, Position, ServiceRecord},
+    service::{MoveGoal, MoveRecord, MoveSchedule, PendingEvacuation, Position, ServiceRecord},
     state::{OperationWatch, count_failure},
 };
 
@@ -24,6 +24,8 @@ pub(super) const MAX_PERIOD_MS: u64 = 366 * 24 * 3_600_000;
 pub(super) struct OperationOptions {
     kind: OperationKind,
     evacuated_host: Option<String>,
+    /// The released replicas for which an evacuation waits.
+    replica_count: u32,
     pub watch: OperationWatch,
     pub spread_ms: u64,
     /// Set for a round of the policy, whose moves have fixed phases instead of random delays.
@@ -38,6 +40,7 @@ impl OperationOptions {
             kind,
             watch: OperationWatch::default(),
             evacuated_host: None,
+            replica_count: 0,
             spread_ms: 0,
             round_start_ms: None,
             max_concurrent_moves: None,
@@ -93,12 +96,25 @@ impl RouteMap {
         if !dry_run {
             self.release_host_replicas(&host);
         }
+        let replicated_ids: Vec<_> = (self.iter_host_instances(&host))
+            .filter(|(it, instance)| it.is_replica(instance.id()) && self.cluster.is_version_4())
+            .map(|(service, _)| service.id())
+            .collect();
+        options.replica_count = replicated_ids.len() as u32;
         options.evacuated_host = Some(host.clone());
         let selection = Selection { host: Some(host), ..Selection::default() };
         let template = MoveRequest { address, force, ..MoveRequest::default() };
         let requests =
             self.build_requests(&selection, |_| Some((template.clone(), MoveGoal::KeepRunning)));
-        Ok(Reply::Plan(self.start_operation(requests, &options)))
+        let plan = self.start_operation(requests, &options);
+        if let Some(operation_id) = plan.operation_id {
+            for service_id in replicated_ids {
+                self.update_service(service_id, |service, _| {
+                    service.evacuations.push(PendingEvacuation { operation_id, force })
+                });
+            }
+        }
+        Ok(Reply::Plan(plan))
     }
 
     pub(super) fn start_rebalance(&mut self, relocations: Vec<Relocation>) {
@@ -127,6 +143,12 @@ impl RouteMap {
 
     pub(super) fn cancel_operation(&mut self, id: OperationId) -> Result<Reply, ApiError> {
         self.cancel_moves(|record| record.status.operation_id == Some(id));
+        let host = self.cluster.operations.get(&id).and_then(|operation| operation.host.as_ref());
+        let instances = host.into_iter().flat_map(|host| self.iter_host_instances(host));
+        let services = instances.map(|(service, _)| service).filter(|it| !it.evacuations.is_empty());
+        for service_id in services.map(ServiceRecord::id).collect::<Vec<_>>() {
+            self.update_service(service_id, |it, cluster| it.cancel_evacuation(id, cluster));
+        }
         self.get_operation(id).map(Reply::Operation)
     }
 
@@ -144,8 +166,8 @@ impl RouteMap {
     ) -> OperationPlan {
         let move_count = requests.len() as u64;
         // The operation precedes its moves, because one that is not needed finishes at once.
-        let operation_id =
-            (!options.dry_run).then(|| self.insert_operation(move_count as u32, options));
+        let total_count = move_count as u32 + options.replica_count;
+        let operation_id = (!options.dry_run).then(|| self.insert_operation(total_count, options));
         let moves: Vec<_> = (self.interleave_departures(&requests).into_iter())
             .zip(requests)
             .map(|(index, (request, goal))| {

@@ -3,6 +3,7 @@
 mod adoption;
 mod departure;
 mod deployments;
+mod evacuations;
 mod instance;
 mod move_protection;
 mod moves;
@@ -25,6 +26,7 @@ use splice_proto::{
 };
 
 pub(crate) use self::{
+    evacuations::PendingEvacuation,
     instance::{InstanceRecord, Location},
     moves::{MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
@@ -90,6 +92,9 @@ pub(crate) struct ServiceRecord {
     /// Since when the policy has been due to replace the holder's current address.
     #[serde(with = "As::<Since4>")]
     pub policy_due_at_ms: Option<u64>,
+    /// The evacuations that wait for the release of the replica.
+    #[serde(with = "As::<Since4>")]
+    pub evacuations: Vec<PendingEvacuation>,
 }
 
 impl ServiceRecord {
@@ -121,6 +126,7 @@ impl ServiceRecord {
             replication: Box::default(),
             redirects: Default::default(),
             policy_due_at_ms: None,
+            evacuations: Vec::new(),
         }
     }
 
@@ -233,6 +239,7 @@ impl ServiceRecord {
     pub fn reconcile(&mut self, cluster: &mut Cluster) {
         self.advance_takeover(cluster);
         self.advance_replication(cluster);
+        self.advance_evacuations(cluster);
         self.finish_settled_moves(cluster);
         self.advance_ownership(cluster);
         self.record_planned_deployment(cluster);

@@ -116,7 +116,7 @@ pub(crate) struct ReplicaQuery {
     /// The instance that has acknowledged it.
     acknowledging_id: Option<InstanceId>,
     /// The replica is dropped even if both instances are healthy.
-    is_release_requested: bool,
+    pub is_release_requested: bool,
     /// The holder's process runs, so the replica wins only if no gateway hears the holder.
     #[serde(with = "As::<Since4>")]
     pub is_deferred: bool,
@@ -537,10 +537,6 @@ impl ServiceRecord {
         let target = self.get_replica()?;
         let epoch = target.first_placement.epoch.max(self.replication.promotion_epoch);
         let (placement, build) = (Placement { epoch, ..target.first_placement }, target.build);
-        // An evacuation has released this replica, and has no move for its service.
-        let is_evacuated = cluster.is_version_4()
-            && self.replication.get_query().is_some_and(|query| query.is_release_requested)
-            && cluster.hosts.get(&target.host).is_some_and(|host| host.is_cordoned);
         cluster.record_failover(Failover {
             service: self.spec.name.clone(),
             epoch: placement.epoch,
@@ -573,9 +569,6 @@ impl ServiceRecord {
         (replication.failure_count, replication.last_failure) = (0, None);
         replication.failover_count = replication.failover_count.saturating_add(1);
         replication.add_failed_host(source_host);
-        if is_evacuated {
-            self.ensure_move_requested(false, cluster);
-        }
         Some(())
     }
 

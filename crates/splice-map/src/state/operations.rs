@@ -104,7 +104,12 @@ impl Cluster {
 
     /// Removes a move that is not needed from the counts of its operation.
     pub fn exclude_move(&mut self, status: &mut Move) {
-        let Some(id) = status.operation_id.take() else { return };
+        if let Some(id) = status.operation_id.take() {
+            self.reduce_move_count(id);
+        }
+    }
+
+    pub fn reduce_move_count(&mut self, id: OperationId) {
         self.operations.entry(id).and_modify(|operation| operation.total_count -= 1);
         self.finish_unwatched_operation(id);
     }

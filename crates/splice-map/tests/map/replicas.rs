@@ -756,10 +756,36 @@ fn kills_of_the_holder_discard_the_replica_only_in_a_fast_series() {
 fn replica_that_is_promoted_on_an_evacuated_host_moves_away() {
     let mut fleet = create_fleet();
     let ((_, replica), host) = (get_pair(&fleet, "s0"), get_replica_host(&fleet, "s0"));
-    fleet.start_operation(Command::Evacuate { host: host.clone(), request: Default::default() });
+    let id = start_evacuation(&mut fleet, &host);
+    assert_eq!(fleet.map.get_operation(id).unwrap().finished_at_ms, None);
     promote_replica(&mut fleet, replica);
+    assert_eq!(fleet.map.get_operation(id).unwrap().finished_at_ms, None);
     run_until_protected(&mut fleet);
     assert!(fleet.list_instances().iter().all(|(name, _)| *name != host));
+    let operation = fleet.map.get_operation(id).unwrap();
+    assert!(operation.has_succeeded() && operation.completed_count == 1, "{operation:?}");
+}
+
+#[test]
+fn evacuation_of_a_replica_ends_with_its_drop_or_a_cancellation() {
+    for should_cancel in [false, true] {
+        let mut fleet = create_fleet();
+        let host = get_replica_host(&fleet, "s0");
+        let id = start_evacuation(&mut fleet, &host);
+        if should_cancel {
+            fleet.apply(Command::CancelOperation(id)).unwrap();
+        }
+        assert_eq!(fleet.map.get_operation(id).unwrap().finished_at_ms.is_some(), should_cancel);
+        fleet.run_for(2_000);
+        let operation = fleet.map.get_operation(id).unwrap();
+        assert!(operation.finished_at_ms.is_some());
+        assert_eq!([operation.total_count, operation.cancelled_count], [u32::from(should_cancel); 2]);
+    }
+}
+
+fn start_evacuation(fleet: &mut Fleet, host: &str) -> splice_api::OperationId {
+    let command = Command::Evacuate { host: host.to_owned(), request: Default::default() };
+    fleet.start_operation(command).operation_id.unwrap()
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! An evacuation waits for each replica that it releases, because that one may be promoted instead.
+
+use serde::{Deserialize, Serialize};
+use splice_api::{MoveRequest, OperationId};
+
+use super::{MoveGoal, MoveSchedule, ServiceRecord};
+use crate::state::Cluster;
+
+/// Counts as one unfinished move of the evacuation `operation_id`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PendingEvacuation {
+    pub operation_id: OperationId,
+    pub force: bool,
+}
+
+impl ServiceRecord {
+    /// Once the replica is dropped or promoted, queues the move that each evacuation still needs.
+    pub(super) fn advance_evacuations(&mut self, cluster: &mut Cluster) {
+        if self.replication.get_query().is_some_and(|query| query.is_release_requested) {
+            return;
+        }
+        for PendingEvacuation { operation_id, force } in std::mem::take(&mut self.evacuations) {
+            // A record from a backup can name an operation that has finished since.
+            let operation = cluster.operations.get(&operation_id);
+            let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) else { continue };
+            if self.get_holder().is_some_and(|it| Some(&it.host) == operation.host.as_ref()) {
+                let service = self.spec.name.clone();
+                let schedule = MoveSchedule {
+                    operation_id: Some(operation_id),
+                    evacuated_host: operation.host.clone(),
+                    goal: MoveGoal::KeepRunning,
+                    ..MoveSchedule::default()
+                };
+                let request = MoveRequest { service, force, ..MoveRequest::default() };
+                self.enqueue_move(request, schedule, cluster);
+            } else {
+                cluster.reduce_move_count(operation_id);
+            }
+        }
+    }
+
+    /// Ends the wait of the cancelled evacuation `id`.
+    pub fn cancel_evacuation(&mut self, id: OperationId, cluster: &mut Cluster) {
+        if let Some(index) = self.evacuations.iter().position(|it| it.operation_id == id) {
+            self.evacuations.remove(index);
+            cluster.operations.entry(id).and_modify(|operation| operation.cancelled_count += 1);
+            cluster.finish_unwatched_operation(id);
+        }
+    }
+}
