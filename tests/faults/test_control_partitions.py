@@ -5,14 +5,18 @@ import itertools
 import os
 import signal
 import socket
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+
+import pytest
 
 from cluster import is_process_running, wait_until
 from faults.scenario import LAB_OPTIONS
 from faults.service import LedgerService
 from faults.test_replicas import drop_host_input
 from lab import run_lab
+from test_finish import Match, assert_clean_close
 
 OPTIONS = [*LAB_OPTIONS, "--control-nodes=1"]
 
@@ -50,6 +54,42 @@ def test_gateway_follows_a_move_in_a_link_outage_and_a_promotion(tmp_path: Path)
             wait_until(lambda: not service.read_route()["unprotected_reason"], "a replica in sync")
             os.kill(service.read_route()["holder"]["pid"], signal.SIGKILL)
             check_reply()
+
+
+@pytest.mark.parametrize("is_terminating", [False, True])
+def test_source_redirects_after_its_retire_timeout_or_sigterm(
+    tmp_path: Path, is_terminating: bool
+) -> None:
+    with run_lab(tmp_path, *OPTIONS, "--set=agent.retire_timeout_ms=4000") as lab:
+        service = LedgerService(lab, "ledger")
+        source = service.read_route()["holder"]
+        with connect_client(service) as check_reply:
+            lab.add_partition("--from=gateway-1", "--to=control")
+            source_ip = source["private_address"].rpartition(":")[0]
+            drop_host_input(lab, "gateway-1", f"ip saddr {source_ip}")
+            if is_terminating:
+                os.kill(source["pid"], signal.SIGTERM)
+            else:
+                service.run_move()
+            lab.wait_for_new_holder("ledger", source)
+            # The outage outlasts the ordinary redirect, and the agent's timeouts.
+            time.sleep(6)
+            drop_host_input(lab, "gateway-1", None)
+            check_reply()
+        lab.heal_partitions()
+        wait_for_exit(source["pid"])
+
+
+def test_match_stays_finished_after_the_loss_of_its_host(tmp_path: Path) -> None:
+    with run_lab(tmp_path, *OPTIONS) as lab:
+        match = Match(lab)
+        host = lab.get_holder(match.name)["host"]
+        with match.connect_websocket() as client:
+            lab.add_partition(f"--from={host}", "--to=control")
+            client.send("context.send(stream, 'score'), context.finish_service()")
+            assert_clean_close(client, "score")
+        os.kill(match.pid, signal.SIGKILL)
+        match.wait_for_removal()
 
 
 def test_holder_learns_that_its_replica_is_dropped(tmp_path: Path) -> None:

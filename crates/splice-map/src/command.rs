@@ -247,6 +247,11 @@ pub enum Decision {
         move_id: MoveId,
         reason: String,
     },
+    /// Like `ConfirmPropagation`, if no gateway is silent. No redirect below `epoch` is extended then.
+    ConfirmFullPropagation {
+        service_id: ServiceId,
+        epoch: Epoch,
+    },
 }
 
 /// One move of a [`Decision::Rebalance`].

@@ -33,6 +33,12 @@ impl RouteMap {
                     service.view_version = cluster.version;
                 });
             }
+            Decision::ConfirmFullPropagation { service_id, epoch } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.propagated_epoch = service.propagated_epoch.max(epoch);
+                    service.end_redirects(epoch, cluster);
+                });
+            }
             Decision::EndRedirects { service_id, epoch } => {
                 self.update_service(service_id, |service, cluster| {
                     service.end_redirects(epoch, cluster)

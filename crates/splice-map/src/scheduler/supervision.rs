@@ -98,14 +98,8 @@ impl Observation<'_> {
 
     fn check_redirects(&self, service: &ServiceRecord) -> Option<Decision> {
         let (version, cluster) = (service.redirects.route_version?, &self.map.cluster);
-        let is_known =
-            cluster.get_group(service.spec.group_name()).iter_registered().all(|gateway| {
-                gateway.is_stopped
-                    || self
-                        .get_gateway_load(gateway)
-                        .is_some_and(|load| load.applied_version >= version)
-            });
-        let is_capacity_needed = service.iter_redirecting_instances().any(|instance| {
+        let is_known = self.is_known_to_all_gateways(service, version);
+        let is_capacity_low = service.iter_redirecting_instances().any(|instance| {
             cluster.hosts.get(&instance.host).is_some_and(|host| {
                 let instance_count = self.map.index.count_instances(&instance.host);
                 cluster.count_free_addresses(&host.registration.pool) < MIN_FREE_ADDRESS_COUNT
@@ -114,7 +108,13 @@ impl Observation<'_> {
         });
         let decision =
             Decision::EndRedirects { service_id: service.id(), epoch: service.holder_epoch };
-        (is_known || is_capacity_needed).then_some(decision)
+        (is_known || is_capacity_low && self.is_launch_waiting()).then_some(decision)
+    }
+
+    fn is_launch_waiting(&self) -> bool {
+        !self.map.index.queues.is_empty()
+            || self.iter_due_replicas().next().is_some()
+            || self.map.iter_in_transition().any(ServiceRecord::is_unavailable)
     }
 
     fn check_move(&self, service: &ServiceRecord, record: &MoveRecord) -> Option<Decision> {
@@ -138,7 +138,12 @@ impl Observation<'_> {
                 if service.propagated_epoch < epoch
                     && self.is_propagated(service, status.committed_version?) =>
             {
-                return Some(Decision::ConfirmPropagation { service_id: service.id(), epoch });
+                let is_complete = self.map.cluster.is_version_4()
+                    && self.is_known_to_all_gateways(service, status.committed_version?);
+                return Some(match is_complete {
+                    true => Decision::ConfirmFullPropagation { service_id: service.id(), epoch },
+                    false => Decision::ConfirmPropagation { service_id: service.id(), epoch },
+                });
             }
             MovePhase::Retiring => {
                 let is_overdue =
@@ -164,6 +169,13 @@ impl Observation<'_> {
     }
 
     /// Returns whether every live gateway of the service's group has applied `version`.
+    fn is_known_to_all_gateways(&self, service: &ServiceRecord, version: MapVersion) -> bool {
+        self.map.cluster.get_group(service.spec.group_name()).iter_registered().all(|gateway| {
+            self.get_gateway_load(gateway).is_some_and(|load| load.applied_version >= version)
+                || gateway.is_stopped
+        })
+    }
+
     fn is_propagated(&self, service: &ServiceRecord, version: MapVersion) -> bool {
         self.map.cluster.get_group(service.spec.group_name()).iter_registered().all(|gateway| {
             self.get_gateway_load(gateway).is_some_and(|load| load.applied_version >= version)

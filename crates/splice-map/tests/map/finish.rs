@@ -2,6 +2,7 @@
 
 use splice_api::{AgentReport, InstanceReport};
 use splice_map::Command;
+use splice_proto::id::Generation;
 
 use crate::fleet::*;
 
@@ -50,4 +51,35 @@ fn finish_that_follows_the_fence_prevents_the_restart() {
     fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
     fleet.report(holder.instance_id, InstanceReport::Finished);
     assert!(fleet.map.list_services().is_empty());
+}
+
+fn report_finish_as_gateway(fleet: &mut Fleet, generation: Generation) {
+    let service_id = fleet.get_service("s0").service_id;
+    fleet.report_reachability("g0", &[], &[]);
+    fleet.gateway_loads.get_mut("g0").unwrap().finished_generations.insert(service_id, generation);
+}
+
+#[test]
+fn gateway_reports_the_finish_before_or_after_the_exit() {
+    for has_exited in [false, true] {
+        let mut fleet = Fleet::with_service();
+        let holder = fleet.get_holder("s0");
+        report_finish_as_gateway(&mut fleet, Generation(1));
+        if !has_exited {
+            fleet.tick();
+        }
+        fleet.report_exit(holder.instance_id);
+        fleet.run_for(20_000);
+        assert!(fleet.map.list_services().is_empty() && fleet.list_instances().is_empty());
+    }
+}
+
+#[test]
+fn gateway_cannot_finish_a_later_generation() {
+    let mut fleet = Fleet::with_service();
+    fleet.report_exit(fleet.get_holder("s0").instance_id);
+    fleet.run_for(2_000);
+    report_finish_as_gateway(&mut fleet, Generation(1));
+    fleet.run_for(2_000);
+    assert!(!fleet.get_instance_view(fleet.get_holder("s0").instance_id).is_finished);
 }

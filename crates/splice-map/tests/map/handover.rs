@@ -42,6 +42,27 @@ fn move_finishes_without_a_lost_source_and_keeps_its_address_allocated() {
 }
 
 #[test]
+fn extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits() {
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    for host in ["h0", "h1"] {
+        fleet.register_host(host, "10.0.0.1-10.0.0.2:7000").unwrap();
+    }
+    fleet.create_services(1, None);
+    let epoch = fleet.get_holder("s0").epoch;
+    let (source, grant) = fleet.grant_move();
+    fleet.silence_nodes(&["g0"]);
+    fleet.report(source, build_release(&grant, 0));
+    fleet.report(source, InstanceReport::RedirectExtended { epoch });
+    fleet.tick_for(10_000);
+    let is_extended =
+        |fleet: &Fleet| fleet.list_instances().iter().any(|(_, it)| it.is_redirect_extended);
+    assert!(is_extended(&fleet));
+    fleet.request_move(build_move("s0"));
+    fleet.tick();
+    assert!(!is_extended(&fleet));
+}
+
+#[test]
 fn move_waits_for_a_source_while_it_or_its_agent_is_heard() {
     for is_agent_silent in [false, true] {
         let mut fleet = Fleet::with_service();

@@ -182,9 +182,12 @@ fn plain_websockets_share_a_port_by_server_name_but_not_with_other_schemes() {
 
 #[test]
 fn new_cluster_calls_no_service_deleted_until_it_has_had_one() {
-    let mut fleet = Fleet::with_hosts(1, Default::default());
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    fleet.map = Default::default();
+    fleet.apply(Command::SetPolicy(Default::default())).unwrap();
+    fleet.register_host("h0", "10.0.0.0/16:7000").unwrap();
     let unknown_id = splice_proto::id::ServiceId(1);
     assert!(fleet.map.has_service(unknown_id));
-    fleet.create_services(1, None);
+    fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:80"))).unwrap();
     assert!(!fleet.map.has_service(unknown_id));
 }

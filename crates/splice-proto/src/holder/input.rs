@@ -112,6 +112,7 @@ impl<T> Holder<T> {
                 self.answer_link(id)?;
             }
             (LinkMessage::Prepared { epoch, is_reachable }, Some(_)) => {
+                link.prepared_epoch = is_reachable.then_some(epoch);
                 self.handle_prepared(id, epoch, is_reachable);
             }
             (LinkMessage::Refusals { gateway, refusals }, None) if link.has_version => {

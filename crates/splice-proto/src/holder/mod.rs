@@ -116,6 +116,8 @@ struct GatewayLink {
     pending_attach: Option<(u64, u64)>,
     /// `Released` or `UnknownTunnel` was sent, after which the gateway closes the link.
     is_finished: bool,
+    /// The epoch of the last target that the gateway has reached after a `Prepare`.
+    prepared_epoch: Option<Epoch>,
     /// The instance exits once the gateway has closed this link, and so has read the answer.
     has_relayed_deletion: bool,
 }
@@ -248,6 +250,7 @@ impl<T> Holder<T> {
             tunnel_id: None,
             pending_attach: None,
             is_finished: false,
+            prepared_epoch: None,
             has_relayed_deletion: false,
         };
         self.links.insert(id, link);
@@ -256,9 +259,14 @@ impl<T> Holder<T> {
 
     /// Reports that `link` failed or was closed by the gateway. Its tunnel stays.
     pub fn handle_link_closed(&mut self, link: LinkId) {
-        let finished =
-            self.links.get(&link).filter(|it| it.is_finished && !it.link.has_output::<T>(None));
-        if let Some(tunnel) = finished.and_then(|it| it.tunnel_id.or(it.hello?.tunnel)) {
+        let holder = match &self.phase {
+            Phase::Released { target, .. } => target,
+            _ => &self.placement,
+        };
+        // A gateway also closes a link that has timed out, without having read the redirect.
+        let informed = (self.links.get(&link))
+            .filter(|it| it.is_finished && it.prepared_epoch == Some(holder.epoch));
+        if let Some(tunnel) = informed.and_then(|it| it.tunnel_id) {
             self.record_redirect(tunnel);
         }
         self.remove_link(link);

@@ -17,7 +17,7 @@ pub(super) struct OldPlacement {
     /// Set once control has committed a later epoch. Until then the redirect is the only way for
     /// a gateway without a link to find the service.
     pub deadline: Option<Instant>,
-    /// The tunnels that had streams at the release, until their gateways have read the redirect.
+    /// The tunnels that had streams at the release, until their gateways know the next holder.
     awaited_tunnels: Vec<TunnelId>,
     is_extended: bool,
 }

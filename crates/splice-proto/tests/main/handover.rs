@@ -177,6 +177,30 @@ fn released_source_redirects_until_control_has_the_new_holder() {
 }
 
 #[test]
+fn released_source_redirects_a_gateway_with_clients_until_its_tunnel_timeout() {
+    for should_return in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.open_stream();
+        fixture.unreachable_epochs = vec![0];
+        fixture.cut_links(|_| true);
+        fixture.instances[0].set_min_extension_epoch(Some(Epoch(0)));
+        fixture.instances[0].handle_route(&create_route(0, Some(create_placement(1))));
+        fixture.stage_target(0);
+        fixture.release_source(0);
+        fixture.instances[0].handle_route(&create_route(1, None));
+        let exit = (0, Action::Exit(ExitReason::Moved));
+        fixture.advance_time(Duration::from_secs(55));
+        assert!(!fixture.actions.contains(&exit));
+        if should_return {
+            fixture.unreachable_epochs.clear();
+        }
+        fixture.advance_time(Duration::from_secs(10));
+        assert!(fixture.actions.contains(&exit));
+        assert_eq!(fixture.at_gateway.aborted.is_empty(), should_return);
+    }
+}
+
+#[test]
 fn released_source_waits_briefly_for_a_gateway_whose_link_just_broke() {
     let mut fixture = Fixture::new();
     fixture.cut_links(|_| true);
