@@ -112,7 +112,8 @@ impl Observation<'_> {
     }
 
     fn is_launch_waiting(&self) -> bool {
-        !self.map.index.queues.is_empty()
+        let mut next_moves = self.map.index.queues.values().filter_map(BTreeSet::first);
+        next_moves.any(|&((due_at_ms, _), _)| due_at_ms <= self.now_ms)
             || self.iter_due_replicas().next().is_some()
             || self.map.iter_in_transition().any(ServiceRecord::is_unavailable)
     }
