@@ -6,7 +6,9 @@ only. The gateway's expiry, or a duplicate's registration, then reset its client
 **Cause.** Control took the lack of an answer for a lack of links, even from an instance that could not get the query.
 
 **Fix.** Both wait while another gateway hears a holder that control does not. A holder that nothing hears cannot be
-told from a dead one, and waiting for it would block every later takeover, so that case remains.
+told from a dead one, and waiting for it would block every later takeover, so that case remains
+(`tests/known_bugs/scripts/isolated_gateway_expires.py`). Letting the holder keep an expired gateway's live link would not help: the expiry
+exists to let a takeover replace that holder, and a fence must not leave such a link.
 
 **Cost.** A rebooted gateway cannot register during such a partition, and waits `holder_timeout_ms` longer while any
 holder is silent.

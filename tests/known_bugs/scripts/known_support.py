@@ -5,7 +5,6 @@ import concurrent.futures
 import contextlib
 import multiprocessing
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -68,20 +67,6 @@ def build_python_command(cluster, source, *arguments, sidecar_options=()):
         str(path),
         *map(str, arguments),
     ]
-
-
-def destroy_node(cluster, name):
-    """Emulate a power loss of a lab node: its processes end, and it sends no further packet."""
-    namespace = cluster.nodes[name]["namespace"]
-
-    def signal_processes(signal_number):
-        for pid in subprocess.check_output(["ip", "netns", "pids", namespace]).split():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(int(pid), signal_number)
-
-    signal_processes(signal.SIGSTOP)
-    subprocess.run(["ip", "-n", namespace, "link", "set", "private", "down"], check=True)
-    signal_processes(signal.SIGKILL)
 
 
 @contextlib.contextmanager

@@ -97,7 +97,9 @@ impl World {
         self.check_replica(service);
         let control = self.get_uptime(&Path::InstanceToControl(holder_id));
         if control.delivered_after_ms + DELIVERY_TIME_MS == self.environment.now_ms {
-            self.check_silence(|path| matches!(path, Path::HolderToWitness(id, _) if *id == holder_id));
+            self.check_silence(
+                |path| matches!(path, Path::HolderToWitness(id, _) if *id == holder_id),
+            );
             self.environment.count_event("failovers of a holder that reaches control");
         }
     }

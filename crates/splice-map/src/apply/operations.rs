@@ -145,7 +145,8 @@ impl RouteMap {
         self.cancel_moves(|record| record.status.operation_id == Some(id));
         let host = self.cluster.operations.get(&id).and_then(|operation| operation.host.as_ref());
         let instances = host.into_iter().flat_map(|host| self.iter_host_instances(host));
-        let services = instances.map(|(service, _)| service).filter(|it| !it.evacuations.is_empty());
+        let services =
+            instances.map(|(service, _)| service).filter(|it| !it.evacuations.is_empty());
         for service_id in services.map(ServiceRecord::id).collect::<Vec<_>>() {
             self.update_service(service_id, |it, cluster| it.cancel_evacuation(id, cluster));
         }

@@ -22,7 +22,9 @@ impl ServiceRecord {
         for PendingEvacuation { operation_id, force } in std::mem::take(&mut self.evacuations) {
             // A record from a backup can name an operation that has finished since.
             let operation = cluster.operations.get(&operation_id);
-            let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) else { continue };
+            let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) else {
+                continue;
+            };
             if self.get_holder().is_some_and(|it| Some(&it.host) == operation.host.as_ref()) {
                 let service = self.spec.name.clone();
                 let schedule = MoveSchedule {

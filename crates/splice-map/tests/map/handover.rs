@@ -48,7 +48,13 @@ fn extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits() {
         fleet.register_host(host, "10.0.0.1-10.0.0.2:7000").unwrap();
     }
     fleet.create_services(1, None);
-    let epoch = fleet.get_instance_view(fleet.get_holder("s0").instance_id).route.unwrap().holder.unwrap().epoch;
+    let epoch = fleet
+        .get_instance_view(fleet.get_holder("s0").instance_id)
+        .route
+        .unwrap()
+        .holder
+        .unwrap()
+        .epoch;
     let (source, grant) = fleet.grant_move();
     fleet.silence_nodes(&["g0"]);
     fleet.report(source, build_release(&grant, 0));

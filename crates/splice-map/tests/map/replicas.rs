@@ -779,7 +779,10 @@ fn evacuation_of_a_replica_ends_with_its_drop_or_a_cancellation() {
         fleet.run_for(2_000);
         let operation = fleet.map.get_operation(id).unwrap();
         assert!(operation.finished_at_ms.is_some());
-        assert_eq!([operation.total_count, operation.cancelled_count], [u32::from(should_cancel); 2]);
+        assert_eq!(
+            [operation.total_count, operation.cancelled_count],
+            [u32::from(should_cancel); 2]
+        );
     }
 }
 

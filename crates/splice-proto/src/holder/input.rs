@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use super::{Holder, OwnedTunnel, Owner, Phase, find_tunnel};
 use crate::{
-    frame::{AbortReason, Decoded, FINISH_NOTICE, Hello, LinkMessage, Message, ProtocolError, REPLICAS_REQUEST},
+    frame::{
+        AbortReason, Decoded, FINISH_NOTICE, Hello, LinkMessage, Message, ProtocolError,
+        REPLICAS_REQUEST,
+    },
     id::{LinkId, TunnelId},
     link::CloseReason,
     route::Placement,

@@ -66,7 +66,9 @@ impl<T> Holder<T> {
             // After its tunnel timeout, a gateway has no clients left at the new holder.
             let extension = (old.awaited_tunnels.iter())
                 .filter_map(|id| Some(&self.tunnels.get(id)?.owner))
-                .filter(|owner| !owner.is_lost && !self.roster.is_removed(owner.process.incarnation))
+                .filter(|owner| {
+                    !owner.is_lost && !self.roster.is_removed(owner.process.incarnation)
+                })
                 .map(|owner| select_timeout(owner.tunnel_timeout_ms, self.settings.tunnel_timeout))
                 .max()
                 .filter(|_| self.min_extension_epoch.is_some_and(|it| it <= old.placement.epoch));

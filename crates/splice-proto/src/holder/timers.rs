@@ -72,6 +72,9 @@ impl<T> Holder<T> {
     }
 }
 
-pub(super) fn select_timeout(gateway_timeout_ms: Option<u32>, default_timeout: Duration) -> Duration {
+pub(super) fn select_timeout(
+    gateway_timeout_ms: Option<u32>,
+    default_timeout: Duration,
+) -> Duration {
     gateway_timeout_ms.map(u64::from).map_or(default_timeout, Duration::from_millis)
 }

@@ -35,7 +35,12 @@ use keepalive::Keepalive;
 use mio::{Interest, Registry, unix::SourceFd};
 use queues::ClientQueues;
 use splice_api::Launch;
-use splice_proto::{holder::{Holder, MoveFailure}, id::Epoch, settings::Settings, tunnel::Tunnel};
+use splice_proto::{
+    holder::{Holder, MoveFailure},
+    id::Epoch,
+    settings::Settings,
+    tunnel::Tunnel,
+};
 use table::{Notification, StreamState, StreamTable};
 
 use crate::{

@@ -113,7 +113,8 @@ impl RandomService {
                     }
                 }
                 Call::CheckpointEnd => {
-                    let waited = Duration::from_millis(environment.now_ms - self.quiescing_since_ms);
+                    let waited =
+                        Duration::from_millis(environment.now_ms - self.quiescing_since_ms);
                     is_abandoned_early |= std::mem::take(&mut self.is_quiescing)
                         && waited < Options::default().freeze_timeout;
                 }
