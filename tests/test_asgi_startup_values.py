@@ -94,6 +94,25 @@ def get_room(name):
 def run_step():
     get_room("lobby").change_room()
 """
+LEADER_SOURCE = """
+state["leader"], winners = "player_100001", []
+
+async def record_leader(websocket):
+    await websocket.accept()
+    leader_at_login = state["leader"]
+    async for _ in websocket.iter_text():
+        winners.append(leader_at_login)
+        state["leader"] = "player_100002"
+
+app.router.routes[:] = [WebSocketRoute("/", record_leader)]
+"""
+LOGGED_COUNTS_SOURCE = """
+counts = {}
+
+def run_step():
+    counts.update((it, [0]) for it in range(30_000))
+    print(len(counts))
+"""
 
 
 def write_program(directory: Path, source: str) -> list[str]:
@@ -138,8 +157,21 @@ def test_random_values_and_references_into_tables_move(tmp_path: Path) -> None:
         ),
         (CACHED_ROOM_SOURCE % ("self.count += 1", None), "run_step()", "results of `get_room`"),
         (CACHED_ROOM_SOURCE % ("self.lines.append(1)", 8), "run_step()", "results of `get_room`"),
+        ("canvas = bytearray(17 << 20)", "canvas.__setitem__(0, 1)", "variable `canvas`"),
+        (LEADER_SOURCE, "", "variable `leader_at_login`"),
+        (LOGGED_COUNTS_SOURCE, "run_step()", "variable `counts` has changed, and is too large"),
     ],
-    ids=["resource", "middleware", "argument", "timestamp", "cached number", "cached list"],
+    ids=[
+        "resource",
+        "middleware",
+        "argument",
+        "timestamp",
+        "cached number",
+        "cached list",
+        "large bytearray",
+        "token from the state",
+        "logged counts",
+    ],
 )
 def test_value_that_cannot_move_refuses_the_move(
     tmp_path: Path, source: str, expression: str, cause: str
@@ -172,3 +204,18 @@ def test_rollout_keeps_a_token_and_refuses_to_guess_a_derived_value(
         assert json.loads(client.recv(60)) == [key, 2]
         refusal = deploy_revision("3", source + "LIMIT, SETTINGS = 3, [secrets.token_hex(), 3]")
     assert "`SETTINGS` has another random value" in refusal
+
+
+STATE_SOURCES = {
+    "private attribute": "import pydantic\nclass Game(pydantic.BaseModel):\n    _count: int = 0",
+    "attribute of a dict": "class Game(dict):\n    _count = 0",
+}
+
+
+@pytest.mark.parametrize("name", STATE_SOURCES)
+def test_hidden_attribute_of_the_state_moves(tmp_path: Path, name: str) -> None:
+    command = write_program(tmp_path, STATE_SOURCES[name] + "\nstate = Game()")
+    with ServiceTester(command, compares_output=False) as tester:
+        tester.send_message(client := tester.connect_websocket(), "setattr(state, '_count', 7)")
+        tester.send_message(client, "state._count")
+    assert client.messages[1] == "7"

@@ -15,9 +15,13 @@ from starlette.routing import Route, WebSocketRoute
 from starlette.websockets import WebSocket
 
 from splice_sdk import asgi
+from splice_sdk._frames import Event
 from splice_sdk.testing import MoveError, ServiceTester
+from splice_sdk.testing._instance import LocalInstance
 from test_asgi import create_tester, serve_endpoint
 from test_asgi_restarts import LONG_DELAY_S, Endpoint
+from test_python_handover import run_scenario
+from test_python_subscriptions import REQUEST_HEAD
 
 Worker = Callable[[asyncio.Queue[Any]], Coroutine[Any, Any, None]]
 # What the loops of all instances have done, in order.
@@ -388,3 +392,58 @@ def test_loop_that_reads_a_feed_on_a_thread_refuses_the_move() -> None:
         client = tester.connect_websocket()
         with pytest.raises(MoveError, match="read_clock, which waits for input from outside"):
             tester.send_message(client, "start")
+
+
+@pytest.mark.parametrize("interval_s", [0.05, LONG_DELAY_S])
+def test_item_in_a_polled_local_queue_is_awaited_or_refuses_the_move(interval_s: float) -> None:
+    async def echo_by_polling(websocket: WebSocket) -> None:
+        async def write_messages() -> None:
+            while True:
+                await asyncio.sleep(interval_s)
+                if not queue.empty():
+                    await websocket.send_text(queue.get_nowait())
+
+        queue: asyncio.Queue[str] = asyncio.Queue()
+        await websocket.accept()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(write_messages())
+            async for text in websocket.iter_text():
+                queue.put_nowait(text)
+
+    with serve_endpoint(echo_by_polling) as tester:
+        client = tester.connect_websocket()
+        if interval_s == LONG_DELAY_S:
+            with pytest.raises(MoveError, match="has not emptied its queue `queue`"):
+                tester.send_message(client, "a")
+        else:
+            tester.send_message(client, "a")
+            assert client.messages == ["a"]
+
+
+class Tally:
+    def __init__(self) -> None:
+        self.count = 0
+
+    def increment_count(self) -> str:
+        self.count += 1
+        return str(self.count)
+
+
+def test_private_object_of_a_send_loop_refuses_the_move() -> None:
+    async def send_counts(websocket: WebSocket) -> None:
+        await websocket.accept()
+        tally = Tally()
+        while True:
+            await websocket.send_text(tally.increment_count())
+            await asyncio.sleep(0.05)
+
+    async def refuse_move(source: LocalInstance) -> None:
+        head = len(REQUEST_HEAD).to_bytes(4, "little") + REQUEST_HEAD
+        await source.send_event(Event.WEBSOCKET_UPGRADE, 1, head)
+        while not any("`tally.count`" in hold.cause for hold in source._state.holds):
+            await asyncio.sleep(0.01)
+        with pytest.raises(MoveError, match=r"local variable `tally\.count`"):
+            await source.request_answer(Event.DRAIN, await source.copy_parts())
+
+    app = Starlette(routes=[WebSocketRoute("/", send_counts)])
+    run_scenario(lambda context: asgi.create_service(context, app), refuse_move)

@@ -9,7 +9,7 @@ import pytest
 from splice_sdk import CloseReason, Context, HttpRequest, Message, StreamInfo
 from splice_sdk._frames import Command, Event
 from splice_sdk.testing import MoveError, ServiceTester
-from splice_sdk.testing._instance import LocalInstance
+from splice_sdk.testing._instance import LocalInstance, decode_frames
 from test_python_handover import Echo, run_scenario
 
 REQUEST = b"\x02\0\0\0{}"
@@ -154,3 +154,32 @@ def test_kit_finds_a_mark_dirty_that_precedes_an_await() -> None:
 
     with ServiceTester(Counter) as tester, pytest.raises(MoveError, match="without mark_dirty"):
         tester.send_message(tester.open_stream(), "increment")
+
+
+def test_stream_of_a_connection_that_is_refused_in_a_forced_drain_runs_no_handler() -> None:
+    calls = []
+
+    class Guard(Echo):
+        async def handle_connection_open(self, connection: int, info: object) -> None:
+            await asyncio.sleep(0.05)
+            self.context.close_connection(connection)
+
+        def record_call(self, *arguments: object) -> None:
+            calls.append(arguments)
+
+        handle_open = handle_data = handle_close = record_call  # type: ignore[assignment]
+
+    async def force_move(source: LocalInstance) -> None:
+        source._dispatcher._clients.scheduler.withhold_events()
+        await source.copy_parts(Event.PREPARE, 1)
+        await source.send_event(Event.CONNECTION_OPEN, 1, "{}")
+        await source.send_event(Event.OPEN, 2, '{"connection": 1}')
+        await source.send_event(Event.DATA, 2, "forged")
+        events = (await source.request_answer(Event.FREEZE, {})).payload[:-8]
+        await (target := LocalInstance()).create_service(Guard)
+        await target.activate_service(2)
+        for frame in [*decode_frames(events), (Event.CLOSE, 2, b"{}")]:
+            await target.send_event(*frame)
+
+    run_scenario(Guard, force_move)
+    assert calls == []

@@ -1,6 +1,7 @@
 """Each message of a Redis subscription is handled once, whatever coincides with a move."""
 
 import asyncio
+import json
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
@@ -191,3 +192,42 @@ def test_repeated_long_poll_gets_the_message_of_the_pause(url: str) -> None:
         return await messages.get()
 
     assert run_scenario(publish_in_pause, create_service) == b"done"
+
+
+def test_standby_drops_the_messages_of_the_last_holder_at_a_takeover(url: str) -> None:
+    async def take_over(_: LocalInstance) -> object:
+        standby, pubsub = await create_instance(), await subscribe_channel(url, "orders")
+        await publish_message(url, "orders", "handled")
+        subscriptions = standby._state.subscriptions
+        assert subscriptions
+        while not any(it.message_count for it in subscriptions._subscribers.values()):
+            await asyncio.sleep(0.01)
+        activation = {"activation": "fresh", "generation": 2}
+        await standby.send_event(Event.ACTIVATE, 0, json.dumps(activation))
+        await publish_message(url, "orders", "new")
+        return await read_message(pubsub)
+
+    assert run_scenario(take_over) == b"new"
+
+
+def test_silent_connection_gets_pings_and_fails_without_replies(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("splice_sdk.redis._subscriber.PING_INTERVAL_S", 0.02)
+
+    async def pause_broker(source: LocalInstance) -> object:
+        subscriptions, _pubsub = (
+            source._state.subscriptions,
+            await subscribe_channel(own_url, "idle"),
+        )
+        assert subscriptions
+        async with redis.from_url(own_url) as client:
+            while all(it["cmd"] != "ping" for it in await client.client_list("pubsub")):
+                await asyncio.sleep(0.01)
+            await client.client_pause(1000 * TIMEOUT_S)
+        while not (cause := subscriptions.find_blocker()):
+            await asyncio.sleep(0.01)
+        return cause
+
+    with run_redis() as own_url:
+        assert run_scenario(pause_broker) == "the broker of a subscription is unreachable"

@@ -9,7 +9,8 @@ import struct
 import threading
 from pathlib import Path
 
-from websockets import ConnectionClosed
+import pytest
+from websockets import ConnectionClosed, WebSocketException
 from websockets.sync.client import connect
 
 from cluster import Cluster, wait_until
@@ -115,3 +116,71 @@ def test_abandoned_requests_do_not_refuse_a_move(cluster: Cluster) -> None:
                 poll.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             assert monitor.recv(TIMEOUT_S) == "close"
         cluster.run_command("move", "abandoned")
+
+
+def test_checkpoint_keeps_the_charge_of_closed_streams(isolated_cluster: Cluster) -> None:
+    # Closed streams of one address may leave 512 KiB, and each of these leaves over 100 KiB.
+    service = create_service(isolated_cluster, SERVICE, f"--memory-budget-bytes={16 << 20}")
+    isolated_cluster.run_command("service", "update", SERVICE, "--replicas=1")
+    wait_for_protection(isolated_cluster)
+    with service.connect_client() as monitor:
+        for _ in range(6):
+            with contextlib.suppress(OSError, WebSocketException):
+                client = service.connect_client()
+                for _ in range(400):
+                    client.send("increment_count(0.2)")
+                client.ping().wait(TIMEOUT_S)
+                client.socket.setsockopt(
+                    socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+                )
+                client.socket.shutdown(socket.SHUT_RD)
+                client.socket.close()
+        # Each reply waits for a checkpoint.
+        count = service.read_value(monitor, "state.count")
+        wait_until(lambda: service.read_value(monitor, "state.count") > count + 30, "checkpoints")
+        with pytest.raises((OSError, WebSocketException)), service.connect_client() as client:
+            service.read_value(client, "state.count")
+
+
+def test_service_learns_that_a_quic_client_has_stopped_reading(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("library_service.py"))
+    port = cluster.create_service("stopped", "quic", command=wrap_in_sidecar(command))["quic"]
+    client = QuicClient(cluster, (cluster.gateways[0].public_ip, port))
+    stream, reply_stream = client.open_stream(), client.open_stream()
+    client.quic.send_stream_data(
+        stream, b"setattr(state, 'reader', stream), context.send(stream, '\\n')"
+    )
+    client.read_line(stream)
+
+    def is_output_stopped() -> bool:
+        request = "context.request_writable(state.reader)"
+        reply = "context.send(stream, f'{context.is_output_stopped(state.reader)}\\n')"
+        client.quic.send_stream_data(reply_stream, f"{request}, {reply}".encode())
+        return client.read_line(reply_stream).strip() == b"True"
+
+    assert [is_output_stopped(), is_output_stopped()] == [False, False]
+    client.quic.stop_stream(stream, 7)
+    wait_until(is_output_stopped, "the report of STOP_SENDING")
+
+
+def test_close_of_a_connection_discards_the_input_of_its_moved_stream(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("login_service.py"))
+    port = cluster.create_service("login", "quic", command=wrap_in_sidecar(command))["quic"]
+    client, monitor = (QuicClient(cluster, (cluster.gateways[0].public_ip, port)) for _ in "ab")
+
+    def send_line(sender: QuicClient, stream: int, line: bytes) -> bytes:
+        sender.quic.send_stream_data(stream, line)
+        return sender.read_line(stream).strip()
+
+    stream, monitor_stream = client.open_stream(), monitor.open_stream()
+    send_line(client, stream, b"hello")
+    cluster.run_command("move", "login")
+    send_line(client, stream, b"wrong password")
+    client.quic.send_stream_data(stream, b"command")
+    send_line(client, client.open_stream(), b"hello")
+    wait_until(
+        lambda: b"closed,closed" in send_line(monitor, monitor_stream, b"report"), "the close"
+    )
+    assert (
+        send_line(monitor, monitor_stream, b"report") == b"hello,wrong password,hello,closed,closed"
+    )

@@ -157,6 +157,12 @@ impl Context {
         self.table.streams.get(&stream).map(|state| state.info)
     }
 
+    /// Returns each open QUIC stream with its connection, in no particular order.
+    pub fn list_stream_connections(&self) -> impl Iterator<Item = (StreamId, ConnectionId)> {
+        let streams = self.table.streams.iter();
+        streams.filter_map(|(&stream, state)| Some((stream, state.info.connection?)))
+    }
+
     /// Returns the client that an open stream belongs to.
     pub fn client_id(&self, stream: StreamId) -> Option<ClientId> {
         self.table.streams.get(&stream).map(|state| state.info.get_client_id(stream))

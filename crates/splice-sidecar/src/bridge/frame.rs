@@ -34,6 +34,7 @@ pub(super) enum Event {
     HttpClose = 20,
     WebSocketPing = 21,
     WebSocketPong = 22,
+    StreamConnection = 23,
     Prepare = 32,
     Copy = 33,
     Freeze = 34,

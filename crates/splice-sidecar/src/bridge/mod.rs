@@ -344,6 +344,10 @@ impl Service for Bridge {
         let mut payload = json!(context.instance());
         payload["activation"] = json!(activation);
         self.push_json_event(Event::Activate, 0, &payload);
+        // The `Open` of these streams has gone to an earlier process.
+        for (stream, connection) in context.list_stream_connections() {
+            self.channel.push_event(Event::StreamConnection, stream.0, &connection.0.to_le_bytes());
+        }
         for stream in self.quotas.record_moved_input(context, &self.answers.events) {
             Event::Ping.encode(stream.0, &[], &mut self.answers.events);
         }

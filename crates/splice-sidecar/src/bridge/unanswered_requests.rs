@@ -51,3 +51,21 @@ impl UnansweredRequests {
         streams
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_above_the_size_of_a_snapshot_refuse_a_move() {
+        let mut requests = UnansweredRequests::default();
+        requests.add_request(StreamId(1), MAX_PAYLOAD_BYTES - 1);
+        requests.add_request(StreamId(2), 1);
+        assert!(requests.check_size().is_ok());
+        requests.add_request(StreamId(3), 1);
+        let cause = requests.check_size().unwrap_err().0;
+        assert!(cause.contains("unanswered requests have 268435457 bytes"), "{cause}");
+        requests.remove_request(StreamId(2));
+        assert!(requests.check_size().is_ok());
+    }
+}

@@ -9,13 +9,13 @@ from ._context import Context
 from ._encoding import encode_frame
 from ._frames import Event, Reply
 from ._http import HttpEvents
-from ._scheduler import Handler, Scheduler
+from ._scheduler import REFUSED_KEY, Handler, Scheduler
 from ._service import Service
 from ._state import InstanceState, logger
 
 # A closed stream no longer counts against its connection's stream limit, but its handlers remain.
 MAX_CLOSING_STREAM_COUNT = 1024
-# Stands for the connection of a stream that has none, or that was opened before a move.
+# Stands for the connection of a stream that has none, or that an older sidecar has moved.
 UNKNOWN_CONNECTION = 0
 FAILED_OPEN_KEY = -1
 FIRST_TIMER_KEY = -2
@@ -27,6 +27,7 @@ class ClientEvents:
     def __init__(self, service: Service, context: Context, state: InstanceState) -> None:
         self._service = service
         self._context = context
+        self._state = state
         # The streams that opened on a connection that the service had closed. They run no handler.
         self._refused_streams: set[int] = set()
         # By connection: its unfinished open handler, and the tasks of its closed streams.
@@ -37,14 +38,13 @@ class ClientEvents:
             Event.WEBSOCKET_UPGRADE: partial(self._http.handle_request, Event.WEBSOCKET_UPGRADE),
             Event.HTTP_REQUEST: partial(self._http.handle_request, Event.HTTP_REQUEST),
             Event.HTTP_CLOSE: self._http.handle_close,
-            Event.OPEN: self._handle_open,
             Event.DATA: service.handle_data,
             Event.BINARY_MESSAGE: service.handle_message,
             Event.TEXT_MESSAGE: lambda stream, text: service.handle_message(stream, text.decode()),
             Event.WEBSOCKET_PING: service.handle_ping,
             Event.WEBSOCKET_PONG: service.handle_pong,
             Event.FINISH: lambda stream, _: service.handle_finish(stream),
-            Event.WRITABLE: lambda stream, _: service.handle_writable(stream),
+            Event.WRITABLE: self._handle_writable,
             Event.STREAM_STATUS: lambda stream, status: service.handle_status(
                 stream, json.loads(status)
             ),
@@ -55,6 +55,7 @@ class ClientEvents:
         # These go to `scheduler` with their id as the key. The others need `dispatch_event`.
         self.direct_events = frozenset(handlers)
         handlers |= {
+            Event.OPEN: self._handle_open,
             Event.CLOSE: self._handle_close,
             Event.STREAM_OPENED: lambda stream, token: service.handle_stream_opened(
                 stream or None, int.from_bytes(token, "little")
@@ -69,6 +70,15 @@ class ClientEvents:
     def dispatch_event(self, event: int, frame_id: int, payload: bytes) -> None:
         """Handle an event that is not in `direct_events`. One of an unknown type is ignored."""
         match event:
+            case Event.OPEN:
+                self.scheduler.schedule_event(frame_id, event, frame_id, payload)
+                # A withheld open must not hide the stream from the close of its connection.
+                if self.scheduler.get_task(frame_id) and (
+                    connection := json.loads(payload)["connection"]
+                ):
+                    self.scheduler.stream_connections[frame_id] = connection
+            case Event.STREAM_CONNECTION:
+                self.scheduler.stream_connections[frame_id] = int.from_bytes(payload[:8], "little")
             case Event.TIMER:
                 self.scheduler.schedule_event(FIRST_TIMER_KEY - frame_id, event, frame_id, payload)
             case Event.STREAM_OPENED:
@@ -103,7 +113,7 @@ class ClientEvents:
         task = self._opening_tasks.get(connection)
 
         def open_unless_refused() -> object:
-            if task and (task.cancelled() or task.exception()):
+            if info.get(REFUSED_KEY) or (task and (task.cancelled() or task.exception())):
                 self.scheduler.closed_ids.add(connection)
             if connection not in self.scheduler.closed_ids:
                 return self._service.handle_open(stream, info)
@@ -112,7 +122,13 @@ class ClientEvents:
 
         return call_after(task, open_unless_refused) if task else open_unless_refused()
 
+    def _handle_writable(self, stream: int, is_stopped: bytes) -> object:
+        if is_stopped:
+            self._state.stopped_streams.add(stream)
+        return self._service.handle_writable(stream)
+
     def _handle_close(self, stream: int, reason: bytes) -> object:
+        self._state.stopped_streams.discard(stream)
         self.scheduler.stream_connections.pop(stream, None)
         if stream not in self._refused_streams:
             return self._service.handle_close(stream, json.loads(reason))

@@ -162,6 +162,13 @@ class Context:
         """Ask for one `handle_writable`, once everything sent so far has left the backlog."""
         self._send_command(Command.REQUEST_WRITABLE, stream)
 
+    def is_output_stopped(self, stream: int) -> bool:
+        """Return whether the client has sent QUIC's `STOP_SENDING`, so that output is discarded.
+
+        Each `handle_writable` of `stream` updates the result.
+        """
+        return stream in self._state.stopped_streams
+
     def request_status(self, stream: int) -> None:
         """Ask for one `handle_status`."""
         self._send_command(Command.REQUEST_STATUS, stream)

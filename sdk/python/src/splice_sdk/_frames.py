@@ -38,6 +38,7 @@ class Event(IntEnum):
     HTTP_CLOSE = 20
     WEBSOCKET_PING = 21
     WEBSOCKET_PONG = 22
+    STREAM_CONNECTION = 23
     PREPARE = 32
     COPY = 33
     FREEZE = 34

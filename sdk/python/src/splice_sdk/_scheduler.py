@@ -1,6 +1,7 @@
 """Runs the handlers of each stream, connection and timer one at a time, in order."""
 
 import asyncio
+import json
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
@@ -14,13 +15,15 @@ from ._awaiting import (
     resolve_result,
 )
 from ._closed_ids import ClosedIds
-from ._encoding import encode_error_code, encode_frame
+from ._encoding import encode_error_code, encode_frame, encode_ids
 from ._frames import HEADER, Command, Event
 from ._state import Hold, InstanceState, logger
 
 # The sidecar bounds a stream's queue, because `Ping` waits in it. Datagrams have no `Ping`.
 MAX_QUEUED_DATAGRAM_BYTES = 1 << 20
 EVENT_OVERHEAD_BYTES = 128
+# A field of an `Open` that moves unhandled.
+REFUSED_KEY = "is_refused"
 
 ANSWER_EVENTS = {Event.WRITABLE, Event.STREAM_STATUS}
 # Below the key of every timer.
@@ -149,8 +152,12 @@ class Scheduler:
             while (Event.PING, b"") in queue.events:
                 queue.events.remove((Event.PING, b""))
                 self._handlers[Event.PING](queue.frame_id, b"")
+            # The sidecar announces only the streams that are still open.
+            is_closed = any(event == Event.CLOSE for event, _ in queue.events)
+            if is_closed and (connection := self.stream_connections.get(key)):
+                frames.append(encode_frame(Event.STREAM_CONNECTION, key, encode_ids([connection])))
             frames += (
-                encode_frame(event, queue.frame_id, data)
+                encode_frame(event, queue.frame_id, self._export_payload(key, event, data))
                 for event, data in queue.events
                 if not self._is_discarded(key, event)
             )
@@ -159,6 +166,12 @@ class Scheduler:
         for connection, (reason, _) in self._delayed_closes.items():
             frames.append(encode_frame(Event.CONNECTION_CLOSE, connection, reason))
         return b"".join(frames)
+
+    def _export_payload(self, key: int, event: int, payload: bytes) -> bytes:
+        """A target has no other way to learn that the service has closed a stream's connection."""
+        if event == Event.OPEN and self.stream_connections.get(key) in self.closed_ids:
+            return json.dumps(json.loads(payload) | {REFUSED_KEY: True}).encode()
+        return payload
 
     def cancel_handlers(self) -> None:
         for queue in self._queues.values():

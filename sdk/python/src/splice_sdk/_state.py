@@ -62,6 +62,8 @@ class InstanceState:
         self.idle_waiter: asyncio.Future[None] | None = None
         # The unfinished asynchronous handler of each HTTP request, by stream.
         self.request_handlers: dict[int, RequestHandler] = {}
+        # The open streams whose `Writable` has reported QUIC's `STOP_SENDING`.
+        self.stopped_streams: set[int] = set()
         self._deferred_commands = bytearray()
         self._thread_id = get_ident()
 

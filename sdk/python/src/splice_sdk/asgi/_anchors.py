@@ -56,6 +56,9 @@ class Anchors:
             raise MoveRefusedError(f"the state refers to `{name}`, which this revision lacks")
         return self.roots[name]
 
+    def is_initial(self, value: object) -> bool:
+        return id(value) in self._keys
+
     def is_constant(self, value: object) -> bool:
         return not self.moved_keys.issuperset(self._keys.get(id(value), ()))
 

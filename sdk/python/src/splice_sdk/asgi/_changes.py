@@ -257,6 +257,17 @@ def record_baseline(value: object, leaf_ids: Container[int]) -> Baseline:
     return baseline
 
 
+def list_object_ids(values: Iterable[object], leaf_ids: Container[int]) -> set[int]:
+    """Return the objects in `values`, as far as a pause has time to find them."""
+    object_ids = set()
+    for value in values:
+        baseline = Baseline(value, leaf_ids)
+        for _ in baseline.record_slices(MAX_COMPARED_COST):
+            pass
+        object_ids |= baseline.object_ids
+    return object_ids
+
+
 def measure_slices(
     key: Key, value: object, costs: dict[Key, int], leaf_ids: Container[int], max_cost: int
 ) -> Iterator[None]:

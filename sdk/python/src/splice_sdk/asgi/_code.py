@@ -70,11 +70,17 @@ def find_application_code(coroutine: Any) -> CodeType | None:
     return code if code and is_application_file(code.co_filename) else None
 
 
-def list_frames(awaitable: Any, skips_libraries: bool = False) -> list[FrameType]:
-    """Return the frames of a suspended coroutine, innermost last. Each costs an allocation."""
+def list_frames(
+    awaitable: Any, skips_libraries: bool = False, owners: dict[FrameType, object] | None = None
+) -> list[FrameType]:
+    """Return the frames of a suspended coroutine, innermost last. Each costs an allocation.
+
+    `owners` gets the coroutine or generator of each frame.
+    """
     frames: list[FrameType] = []
     while True:
         frame: FrameType | None = None
+        owner = awaitable
         if (awaitable_type := type(awaitable)) is CoroutineType:
             if not skips_libraries or has_application_variables(awaitable.cr_code):
                 frame = awaitable.cr_frame
@@ -84,7 +90,7 @@ def list_frames(awaitable: Any, skips_libraries: bool = False) -> list[FrameType
             generator: AsyncGeneratorType[Any, Any] = gc.get_referents(awaitable)[0]
             if not skips_libraries or has_application_variables(generator.ag_code):
                 frame = generator.ag_frame
-            awaitable = generator.ag_await
+            owner, awaitable = generator, generator.ag_await
         elif awaitable_type.__name__ == "coroutine_wrapper":
             awaitable = gc.get_referents(awaitable)[0]
         elif awaitable_type is GeneratorType and (frame := awaitable.gi_frame):
@@ -103,6 +109,8 @@ def list_frames(awaitable: Any, skips_libraries: bool = False) -> list[FrameType
             return frames
         if frame:
             frames.append(frame)
+            if owners is not None:
+                owners[frame] = owner
 
 
 def has_application_variables(code: CodeType) -> bool:
@@ -134,6 +142,12 @@ def list_for_loops(code: CodeType) -> list[range]:
 
 @functools.cache
 def describe_position(code: CodeType, instruction_index: int) -> Position:
+    # The compiler emits the condition of a `while` loop twice, and a restart reaches the first.
+    instructions = [it for it in dis.get_instructions(code) if it.offset <= instruction_index]
+    source = instructions[-1].opname, instructions[-1].positions
+    if getattr(source[1], "col_offset", None) is not None:
+        first_copy = next(it for it in instructions if (it.opname, it.positions) == source)
+        instruction_index += first_copy.offset - instructions[-1].offset
     line_number = next(line for _, end, line in code.co_lines() if instruction_index < end)
     description = f"{os.path.basename(code.co_filename)}:{line_number}"
     return Position(code.co_qualname, zlib.crc32(code.co_code), instruction_index, description)

@@ -29,8 +29,15 @@ from ._bindings import (
     is_identifier,
     is_regenerated,
 )
-from ._changes import Changes, ChangeTracker, describe_large_variable, record_baseline
+from ._changes import (
+    Changes,
+    ChangeTracker,
+    describe_large_variable,
+    list_object_ids,
+    record_baseline,
+)
 from ._code import list_stored_names
+from ._connection_values import MAX_RESTART_AGE_S, ValueReader, find_lost_value
 from ._exclusions import Exclusions
 from ._flow import Await, list_source_names
 from ._hooks import Hooks
@@ -53,9 +60,11 @@ from ._nodes import (
     Encoder,
     Node,
     dump_value,
+    get_attributes,
     get_kind,
     list_items,
 )
+from ._permits import Permits, list_lost_permits, read_permits
 from ._random_values import RandomChecksums, RandomValues
 from ._randomness import ENVIRONMENT_NAMES
 from ._usage import RANDOM_NAMES
@@ -63,8 +72,8 @@ from ._waits import Wait, is_in_loop, list_awaits
 from ._websocket import WebSocket
 
 ADDRESS_PATTERN = re.compile(rb"\bid\(")
-# An integer this close to the current Unix time is a timestamp.
-MAX_RESTART_AGE_S = 60
+# The key in a connection's bindings that has its `ValueReader.read_values`.
+VALUES_KEY = "(values)"
 # How long the last merge waits for the endpoints that only send to reach their loops.
 SENDER_TIMEOUT_S = 1
 FILE_NAMES = {"open", "read_text", "read_bytes"}
@@ -215,6 +224,10 @@ class Globals:
             or not websocket.reads_only_parameters()
             or has_identifier(websocket.state)
         }
+        reader = self._create_value_reader(shared_ids, encoder)
+        for stream, websocket in self._host.websockets.items():
+            if websocket.is_reader and (connection_values := reader.read_values(websocket)):
+                bindings.setdefault(stream, {})[VALUES_KEY] = connection_values
         senders = (it for it in self._host.websockets.values() if not it.is_reader)
         awaits = {
             id(it): it for sender in senders for it in list_awaits(sender.list_all_frames())
@@ -230,6 +243,47 @@ class Globals:
             initial_dumps,
             {key for key in variables if self._tracker.is_cache(key, changes.values.get(key))},
         )
+
+    def _create_value_reader(self, shared_ids: Container[int], encoder: Encoder) -> ValueReader:
+        @functools.cache
+        def list_excluded_ids() -> set[int]:
+            values = [
+                value
+                for path, holder in self.namespaces.holders.items()
+                for name, value in read_variables(holder).items()
+                if self._exclusions.is_excluded((path, name))
+            ]
+            hook_values = get_attributes(self._anchors["<hooks>"]).values()
+            return list_object_ids([*values, *hook_values], self._reference_ids)
+
+        def is_shared(value: object) -> bool:
+            tables = (shared_ids, encoder.nodes, self._anchor_names)
+            return (
+                any(id(value) in it for it in tables)
+                or self._constants.is_initial(value)
+                or id(value) in list_excluded_ids()
+            )
+
+        @functools.cache
+        def may_change(name: str, is_scalar: bool) -> bool:
+            usage, attribute = self._tracker.usage, name.removeprefix(".")
+            is_assigned = attribute != name and usage.may_change_attribute(attribute)
+            return is_assigned or (not is_scalar and usage.may_change(attribute, True))
+
+        return ValueReader(is_shared, lambda name, it: may_change(name, type(it) in SCALAR_TYPES))
+
+    def read_permits(self) -> Permits:
+        return read_permits(self._list_variables(), self._tracker.usage.is_acquired)
+
+    def list_lost_permits(self, expected: Permits) -> list[tuple[int, str]]:
+        return [
+            (
+                0,
+                f"the variable `{describe_variable(key)}` is acquired, and no restart acquires "
+                "it again; keep the count in `state`, or name it in `local_variables`",
+            )
+            for key in list_lost_permits(expected, self.read_permits() if expected else {})
+        ]
 
     def _may_share_objects(self, key: Key, value: Any) -> bool:
         if type(value) not in SCALAR_TYPES and self._get_plain_dump(key):
@@ -450,6 +504,10 @@ class Globals:
                     if type(node) is Node and node.kind == "queue" and not node.anchor:
                         merger.omit_node(node)
                 continue
+            if (values := bindings.get(VALUES_KEY)) and (
+                name := find_lost_value(websocket, values, is_rollout)
+            ):
+                faults.append((stream, websocket.describe_lost_variable(name)))
             for name, actual in collect_locals(websocket).items():
                 expected = bindings.get(name, MISSING)
                 if type(expected) is Node:

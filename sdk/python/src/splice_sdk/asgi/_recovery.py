@@ -152,7 +152,7 @@ class Recovery:
             for stream, expected in variables.items()
             if (websocket := self._host.websockets.get(stream))
             and not websocket.is_closed
-            and (name := find_difference(expected, websocket.list_frames()))
+            and (name := find_difference(expected, websocket.list_frames(), websocket.find_owner))
         ]
 
     def _find_missing_work(self, expected: list[tuple[str, int]]) -> list[tuple[int, str]]:

@@ -256,7 +256,7 @@ class AsgiService(Service):
                 for it in websockets
                 if it.is_reader
                 and not it.reads_only_parameters()
-                and (checksums := compute_checksums(it.list_frames()))
+                and (checksums := compute_checksums(it.list_frames(), it.find_owner))
             },
             "pending_work": pending_work,
             "task_names": {record.name for record in host.tasks.records.values()},
@@ -266,6 +266,7 @@ class AsgiService(Service):
         if self._globals:
             state_values = self._state.get_items().values()
             snapshot["random_checksums"] = self._globals.find_changes(state_values)
+            snapshot["permits"] = self._globals.read_permits()
         return encode_snapshot(
             snapshot, self._anchors, self._globals.capture_changes if self._globals else None
         )
@@ -297,6 +298,7 @@ class AsgiService(Service):
             restored.get("pending_work", []),
             lambda: (
                 self._globals.apply_changes(capture, unpickler, is_forced, random_checksums)
+                + self._globals.list_lost_permits(restored.get("permits", {}))
                 if self._globals and capture
                 else []
             ),

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
 from ._flow import CLOCK_NAMES, IDENTIFIER_NAMES, REMOVAL_NAMES, UNREPEATABLE_NAMES
-from ._mutation import Mutations
+from ._mutation import Mutations, list_referents
 from ._randomness import CONSTRUCTOR_NAMES
 
 CACHE_PATTERN = re.compile(r"cache|memo(?!ry)", re.IGNORECASE)
@@ -33,6 +33,7 @@ class Usage:
         self._uses: defaultdict[str, list[ast.AST]] = defaultdict(list)
         self._mutations = Mutations()
         self._is_complete = True
+        self._acquired_names: set[str] = set()
         self.trees: list[ast.Module] = []
         for source in sources:
             self.add_source(source)
@@ -56,6 +57,10 @@ class Usage:
         uses = (it for it in self._uses.get(name, ()) if isinstance(it, ast.Attribute))
         functions = (self._find_function(it) for it in uses if not isinstance(it.ctx, ast.Load))
         return any(it and getattr(it, "name", "") not in CONSTRUCTOR_NAMES for it in functions)
+
+    def is_acquired(self, name: str) -> bool:
+        """Return whether the application calls `acquire` on a variable, or on an item of it."""
+        return name in self._acquired_names
 
     def is_accessed(self, name: str) -> bool:
         """Return whether the application uses a library's cache itself, not through a decorator."""
@@ -94,6 +99,8 @@ class Usage:
             self._mutations.add_tree(tree)
             for node in ast.walk(tree):
                 self._parents.update(dict.fromkeys(ast.iter_child_nodes(node), node))
+                if isinstance(node, ast.Attribute) and node.attr == "acquire":
+                    self._acquired_names |= list_referents(node.value)
                 if name := get_name(node):
                     self._uses[name].append(node)
             return True

@@ -7,12 +7,14 @@ import sys
 import uuid
 import zlib
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from types import FrameType, FunctionType
 
 from ._code import has_application_class, is_application_file
 from ._flow import analyze_await, list_callee_names, list_source_names, returns_formatted_parameter
+from ._stack import describe_loop_progress, has_loop_progress
 
+LOOP_PROGRESS_NAME = "(the position of a for loop)"
 MAX_DEPTH = 6
 SCALAR_TYPES = (int, float, str, bytes, bytearray, type(None), enum.Enum, uuid.UUID)
 IDENTIFIER_PATTERN = re.compile(r"[0-9a-f-]{8,}")
@@ -62,10 +64,16 @@ def read_private_objects(frames: Iterable[FrameType]) -> dict[str, str | None]:
     return {}
 
 
-def compute_checksums(frames: Iterable[FrameType]) -> Checksums:
+def compute_checksums(
+    frames: Iterable[FrameType], find_owner: Callable[[FrameType], object]
+) -> Checksums:
+    """`find_owner` returns the coroutine of a frame."""
     checksums: Checksums = {}
     for frame in frames:
-        if values := collect_values(frame):
+        values = collect_values(frame)
+        if has_loop_progress(frame):
+            values[LOOP_PROGRESS_NAME] = describe_loop_progress(frame, find_owner(frame))
+        if values:
             texts = {name: encode_plain_value(value) for name, value in values.items()}
             checksums[frame.f_code.co_qualname] = (
                 zlib.crc32(frame.f_code.co_code),
@@ -74,9 +82,11 @@ def compute_checksums(frames: Iterable[FrameType]) -> Checksums:
     return checksums
 
 
-def find_difference(expected: Checksums, frames: list[FrameType]) -> str | None:
+def find_difference(
+    expected: Checksums, frames: list[FrameType], find_owner: Callable[[FrameType], object]
+) -> str | None:
     """Return a variable that differs. A revision that changes a function may drop its variables."""
-    actual = compute_checksums(frames)
+    actual = compute_checksums(frames, find_owner)
     for code in (frame.f_code for frame in frames if frame.f_code.co_qualname in expected):
         code_checksum, checksums = expected[code.co_qualname]
         actual_checksums = actual.get(code.co_qualname, (0, {}))[1]

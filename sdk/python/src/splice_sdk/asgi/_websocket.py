@@ -1,6 +1,7 @@
 """One WebSocket of an ASGI application. Its endpoint runs again in each process."""
 
 import asyncio
+import contextvars
 from asyncio import current_task
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -30,6 +31,7 @@ from ._scope import (
     ClientDisconnectedError,
     build_scope,
 )
+from ._stack import has_loop_progress
 from ._task_record import TaskRecord
 from ._tasks import Delegation
 from ._waits import is_in_loop, is_waiting_for_other_process, list_awaited_tasks
@@ -79,6 +81,8 @@ class WebSocket(HostedOwner):
         self.scope = build_scope("websocket", request, self.state)
         self.scope[RECOVERED_KEY] = is_recovered
         self.scope[STREAM_KEY] = stream
+        # Those of the task that waits for a message.
+        self.context_variables = contextvars.Context()
         self._inbox: deque[InboxItem] = deque()
         self._inbox_bytes = 0
         self._is_paused = False
@@ -158,6 +162,13 @@ class WebSocket(HostedOwner):
             frames += list_frames(self._receiver.get_coro())
         return frames
 
+    def find_owner(self, frame: FrameType) -> object:
+        """Return the coroutine or generator of one of `list_frames`."""
+        owners: dict[FrameType, object] = {}
+        for coroutine in (self._coroutine, self._receiver and self._receiver.get_coro()):
+            list_frames(coroutine, skips_libraries=True, owners=owners)
+        return owners[frame]
+
     def list_all_frames(self) -> list[FrameType]:
         return list_frames(self._coroutine)
 
@@ -180,7 +191,9 @@ class WebSocket(HostedOwner):
                 return False
             frame, *inner_frames = self.list_frames()
             analysis = analyze_await(frame.f_code, frame.f_lasti)
-            self._reads_only_parameters = analysis.reads_only_parameters and not inner_frames
+            self._reads_only_parameters = analysis.reads_only_parameters and not (
+                inner_frames or has_loop_progress(frame)
+            )
         return self._reads_only_parameters
 
     def is_racing_feed(self) -> bool:
@@ -338,6 +351,7 @@ class WebSocket(HostedOwner):
             if self._waiter:
                 raise RuntimeError(f"another task is already receiving on stream {self.stream}")
             self._waiter = self.host.loop.create_future()
+            self.context_variables = contextvars.copy_context()
             if (receiver := current_task(self.host.loop)) is not self._receiver:
                 self._set_receiver(receiver)
             if self.input_holds:

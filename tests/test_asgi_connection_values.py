@@ -1,0 +1,139 @@
+"""What an endpoint keeps outside its state and its plain variables is not reset by a move."""
+
+from pathlib import Path
+
+import pytest
+from starlette.websockets import WebSocket
+
+from sidecar_commands import build_python_command
+from splice_sdk.testing import MoveError, ServiceTester
+from test_asgi import serve_endpoint
+from test_asgi_restarts import Endpoint
+
+TEMPLATE = """
+import asyncio, contextvars, dataclasses, secrets, time, uuid
+from fastapi import Depends, FastAPI, WebSocket
+from splice_sdk import asgi
+
+@dataclasses.dataclass
+class Player:
+    x: float = 0.0
+    token: str = dataclasses.field(default_factory=secrets.token_urlsafe)
+    active_time: float = dataclasses.field(default_factory=time.monotonic)
+
+def create_player():
+    return Player()
+
+def get_flags():
+    return []
+
+def get_counts():
+    return counts
+
+def get_cache():
+    return cache["en"]
+
+app, counts, cache = FastAPI(), {"messages": 0}, {"en": {"hits": 0}}
+is_muted, seats = contextvars.ContextVar("is_muted"), asyncio.Semaphore(3)
+
+@app.websocket("/")
+async def serve_client(
+    websocket: WebSocket,
+    player=Depends(create_player),
+    flags=Depends(get_flags),
+    totals=Depends(get_counts),
+    entry=Depends(get_cache),
+):
+    await websocket.accept()
+    websocket.client_id, websocket.scope["start"] = uuid.uuid4(), time.time()
+    partner = create_player()
+    await seats.acquire()
+    async for _ in websocket.iter_text():
+        totals["messages"] += 1
+        entry["hits"] += 1
+        player.active_time = time.monotonic()
+        %s
+        await websocket.send_json([totals["messages"], partner.x, len(flags)])
+
+asgi.run(app, local_variables=["cache"])
+"""
+
+
+def start_service(directory: Path, statement: str) -> ServiceTester:
+    (path := directory / "service.py").write_text(TEMPLATE % statement)
+    return ServiceTester(build_python_command(path), compares_output=False)
+
+
+def test_values_that_a_restart_reproduces_move(tmp_path: Path) -> None:
+    with start_service(tmp_path, "pass") as tester:
+        tester.send_message(client := tester.connect_websocket(), "a")
+        tester.send_message(client, "b")
+    assert client.messages == ["[1,0.0,0]", "[2,0.0,0]"]
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("websocket.is_muted = True", "websocket.is_muted"),
+        ("websocket.scope['session'] = {'role': 'guest'}", "websocket.scope['session']"),
+        ("is_muted.set(True)", "is_muted.get()"),
+        ("player.x += 0.5", "player.x"),
+        ("partner.x += 0.5", "partner.x"),
+        ("flags.append('muted')", "flags"),
+        ("await seats.acquire()", "seats"),
+    ],
+)
+def test_changed_value_refuses_the_move(tmp_path: Path, statement: str, name: str) -> None:
+    with start_service(tmp_path, statement) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError) as error:
+            tester.send_message(client, "a")
+    assert f"variable `{name}`" in str(error.value)
+
+
+async def receive_batches(websocket: WebSocket) -> None:
+    await websocket.accept()
+    while True:
+        await websocket.send_json([await websocket.receive_text() for _ in range(3)])
+
+
+async def receive_all(websocket: WebSocket) -> None:
+    await websocket.accept()
+    print([text async for text in websocket.iter_text()])
+
+
+async def receive_attempts(websocket: WebSocket) -> None:
+    await websocket.accept()
+    for _ in enumerate(it for it in "abc"):
+        await websocket.receive_text()
+
+
+@pytest.mark.parametrize("endpoint", [receive_batches, receive_all, receive_attempts])
+def test_progress_of_a_for_loop_refuses_the_move(endpoint: Endpoint) -> None:
+    with serve_endpoint(endpoint) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match="the position of a for loop"):
+            tester.send_message(client, "a")
+
+
+async def receive_form(websocket: WebSocket) -> None:
+    await websocket.accept()
+    if not hasattr(websocket.state, "answers"):
+        websocket.state.answers = {}
+    for field in ["name", "age"][len(websocket.state.answers) :]:
+        websocket.state.answers[field] = await websocket.receive_text()
+    await websocket.send_text(",".join(websocket.state.answers.values()))
+
+
+async def receive_in_condition(websocket: WebSocket) -> None:
+    await websocket.accept()
+    while (text := await websocket.receive_text()) != "b":
+        await websocket.send_text(text + ",b")
+
+
+@pytest.mark.parametrize("endpoint", [receive_form, receive_in_condition])
+def test_loop_that_a_restart_continues_moves(endpoint: Endpoint) -> None:
+    with serve_endpoint(endpoint) as tester:
+        tester.send_message(client := tester.connect_websocket(), "a")
+        tester.send_message(client, "b")
+    assert client.messages == ["a,b"]
