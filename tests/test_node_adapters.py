@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from redis import Redis
 from websockets.exceptions import ConnectionClosed
+from websockets.frames import Close, Frame, Opcode
 from websockets.sync.client import ClientConnection, connect
 
 from chat_servers import create_chat_service
@@ -115,6 +116,28 @@ def test_timeout_of_a_module_does_not_run_on_the_initial_state(cluster: Cluster)
     with connect(f"ws://{create_service(cluster, 'ticking', 'ws')}", proxy=None) as client:
         cluster.run_command("move", "ticking")
         assert send_command(client, "ticks") == "0 ticks before the activation"
+
+
+def test_message_and_status_that_cross_the_close_frame_arrive(cluster: Cluster) -> None:
+    url = f"ws://{create_service(cluster, 'closing', 'ws')}"
+    with connect(url, proxy=None) as client, connect(url, proxy=None) as other:
+        frames = [
+            Frame(Opcode.TEXT, b"close"),
+            Frame(Opcode.TEXT, b"count"),
+            Frame(Opcode.CLOSE, Close(4001, "").serialize()),
+        ]
+        # The client's reader would answer the server's Close frame at once.
+        with client.protocol_mutex:
+            client.socket.sendall(frames[0].serialize(mask=True))
+            # The server has sent its Close frame once it counts one closing socket.
+            wait_until(lambda: send_command(other, "closing") == "1", "the server's close")
+            client.socket.sendall(b"".join(it.serialize(mask=True) for it in frames[1:]))
+            wait_until(lambda: send_command(other, "codes"), "the close listener")
+        assert send_command(other, "codes") == "4001"
+        assert send_command(other, "count") == "count 2"
+        with pytest.raises(ConnectionClosed):
+            client.recv(TIMEOUT_S)
+        assert client.close_code == 4000
 
 
 def test_websocket_gets_its_output_before_the_finish(cluster: Cluster) -> None:

@@ -59,7 +59,8 @@ def test_pause_reads_no_table_and_each_connection_once(cluster: Cluster) -> None
         record_count, inspector_call_count = json.loads(send_command(clients[0], "reads"))
         assert record_count == 0
         # A connection has one listener and ten other functions, which need no reading.
-        assert CLIENT_COUNT < inspector_call_count < 4 * CLIENT_COUNT
+        # The target reads that one, and the source none. The rest is for batches and modules.
+        assert CLIENT_COUNT < inspector_call_count < 1.75 * CLIENT_COUNT
 
 
 @pytest.mark.parametrize(

@@ -5,13 +5,13 @@ import { parseJson, readUint64 } from "./codec.js";
 import type { Context } from "./context.js";
 import { Event, Reply } from "./frames.js";
 import { HttpEvents } from "./http.js";
-import { Scheduler } from "./scheduler.js";
+import { REFUSED_KEY, Scheduler } from "./scheduler.js";
 import type { Service, StreamInfo } from "./service.js";
 import type { InstanceState } from "./state.js";
 
 /** A closed stream no longer counts against its connection's limit, but its handlers remain. */
 const MAX_CLOSING_STREAM_COUNT = 1024;
-/** Stands for the connection of a stream that has none, or that was opened before a move. */
+/** Stands for the connection of a stream that has none, or whose sidecar has not reported it. */
 const UNKNOWN_CONNECTION = 0;
 const FAILED_OPEN_KEY = -1;
 const FIRST_TIMER_KEY = -2;
@@ -21,6 +21,8 @@ export class ClientEvents {
   readonly scheduler: Scheduler;
   #http: HttpEvents;
   #streamConnections = new Map<number, number>();
+  /** The streams that opened on a connection that the service had closed. They run no handler. */
+  #refusedStreams = new Set<number>();
   /** The unfinished open handler of each connection. */
   #openingHandlers = new Map<number, Promise<unknown>>();
   /** The unfinished handlers of each connection's closed streams. */
@@ -45,7 +47,11 @@ export class ClientEvents {
       [Event.WebSocketPong]: (stream, data) => service.handlePong?.(stream, data),
       [Event.Finish]: (stream) =>
         service.handleFinish ? service.handleFinish(stream) : context.finish(stream),
-      [Event.Close]: (stream, reason) => service.handleClose?.(stream, parseJson(reason)),
+      [Event.Close]: (stream, reason) => {
+        state.stoppedStreams.delete(stream);
+        if (this.#refusedStreams.delete(stream)) return;
+        return service.handleClose?.(stream, parseJson(reason));
+      },
       [Event.Writable]: (stream) => service.handleWritable?.(stream),
       [Event.StreamStatus]: (stream, status) => service.handleStatus?.(stream, parseJson(status)),
       [Event.StreamOpened]: (stream, token) =>
@@ -61,7 +67,10 @@ export class ClientEvents {
 
   /** Handles one event. One of an unknown type is ignored. */
   dispatchEvent(type: Event, id: number, payload: Buffer): void {
+    if (type === Event.StreamConnection) return void this.#addStream(id, readUint64(payload, 0));
     let key = id;
+    if (type === Event.Open) this.#addStream(id, parseJson<StreamInfo>(payload).connection);
+    if (type === Event.Writable && payload[0] === 1) this.state.stoppedStreams.add(id);
     if (type === Event.Timer) key = FIRST_TIMER_KEY - id;
     else if (type === Event.StreamOpened && id === 0) key = FAILED_OPEN_KEY;
     if (type === Event.ConnectionClose) this.#scheduleConnectionClose(id, payload);
@@ -77,13 +86,24 @@ export class ClientEvents {
     return handler;
   }
 
+  /** Its `Open` may be withheld, and a snapshot must not export the input of a refused connection. */
+  #addStream(stream: number, connection: number | null): void {
+    if (!connection) return;
+    this.#streamConnections.set(stream, connection);
+    this.state.closedInput.addStream(stream, connection);
+  }
+
   #handleOpen(stream: number, info: StreamInfo): unknown {
     this.#http.endRequest(stream);
-    const callHandler = () => this.service.handleOpen?.(stream, info);
-    if (!info.connection) return callHandler();
-    this.#streamConnections.set(stream, info.connection);
-    this.state.closedInput.addStream(stream, info.connection);
-    return this.#openingHandlers.get(info.connection)?.then(callHandler) ?? callHandler();
+    const { connection } = info;
+    if (!connection) return this.service.handleOpen?.(stream, info);
+    const callHandler = () => {
+      if (!(REFUSED_KEY in info) && !this.state.closedInput.isClosed(connection))
+        return this.service.handleOpen?.(stream, info);
+      this.#refusedStreams.add(stream);
+      this.state.closedInput.closeInput(stream);
+    };
+    return this.#openingHandlers.get(connection)?.then(callHandler) ?? callHandler();
   }
 
   #trackClosingStream(stream: number): void {

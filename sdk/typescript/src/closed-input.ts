@@ -8,7 +8,7 @@ export class ClosedInput {
   isFinished = false;
   /** By id, oldest first. */
   #closeTimes = new Map<number, number>();
-  /** The connection of each QUIC stream that was opened in this process. */
+  /** The connection of each QUIC stream. */
   #connections = new Map<number, number>();
   /** Returns whether events of `id` are queued. The scheduler replaces it. */
   hasQueue = (_id: number) => false;

@@ -129,6 +129,12 @@ export class Context {
     this.#sendCommand(Command.CloseWebSocket, stream, reason, Uint8Array.of(code, code >> 8));
   }
 
+  /** @internal Like `closeWebSocketUnchecked`, but input arrives until the client's Close frame. */
+  finishWebSocket(stream: number, code: number, reason: string): void {
+    const command = this.state.canFinishWithStatus ? Command.Finish : Command.CloseWebSocket;
+    this.#sendCommand(command, stream, reason, Uint8Array.of(code, code >> 8));
+  }
+
   /** Sends a WebSocket Ping frame of at most 125 bytes. `handlePong` gets the answer. */
   sendPing(stream: number, data: Payload = ""): void {
     this.#sendCommand(Command.SendPing, stream, normalizeControlPayload(data));
@@ -164,6 +170,14 @@ export class Context {
   /** Asks for one `handleWritable`, once everything sent so far has left the backlog. */
   requestWritable(stream: number): void {
     this.#sendCommand(Command.RequestWritable, stream);
+  }
+
+  /**
+   * Returns whether the client has sent QUIC's `STOP_SENDING`, so that the stream's output is
+   * discarded. The next `handleWritable` reports that, so check it there before sending more.
+   */
+  isOutputStopped(stream: number): boolean {
+    return this.state.stoppedStreams.has(stream);
   }
 
   /** Asks for one `handleStatus`. */

@@ -7,7 +7,7 @@ import { callWhenIdle, isPending, resolveResult } from "./awaiting.js";
 import { ClientEvents } from "./clients.js";
 import { parseJson } from "./codec.js";
 import type { Context } from "./context.js";
-import { Event } from "./frames.js";
+import { Event, FINISH_STATUS_FLAG } from "./frames.js";
 import type { InstanceInfo, Service, StopReason } from "./service.js";
 import { Source } from "./source.js";
 import type { InstanceState } from "./state.js";
@@ -33,7 +33,7 @@ export class Dispatcher {
 
   /** Returns a promise if later frames must wait for this one. */
   dispatchEvent(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
-    if (type >= Event.Open && type <= Event.WebSocketPong && type !== Event.Version) {
+    if (type >= Event.Open && type <= Event.StreamConnection && type !== Event.Version) {
       this.#clients.dispatchEvent(type, id, payload);
       return;
     }
@@ -42,6 +42,9 @@ export class Dispatcher {
 
   #dispatchStep(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
     switch (type) {
+      case Event.Version:
+        this.state.canFinishWithStatus = ((payload[0] ?? 0) & FINISH_STATUS_FLAG) !== 0;
+        return;
       case Event.Part:
         return this.#target.restorePart(id, payload);
       case Event.PartRemoved:

@@ -32,6 +32,7 @@ export enum Event {
   HttpClose = 20,
   WebSocketPing = 21,
   WebSocketPong = 22,
+  StreamConnection = 23,
   Prepare = 32,
   Copy = 33,
   Freeze = 34,
@@ -88,3 +89,6 @@ export enum Reply {
   Drained = 105,
   Refused = 106,
 }
+
+/** In the payload of `Version`: `Finish` may carry the status of a Close frame. */
+export const FINISH_STATUS_FLAG = 1;

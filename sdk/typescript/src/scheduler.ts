@@ -4,7 +4,7 @@ import type { AsyncResource } from "node:async_hooks";
 
 import { createScope } from "./async-scope.js";
 import { isPending, resolveResult } from "./awaiting.js";
-import { copyUnpooled, FrameWriter } from "./codec.js";
+import { copyUnpooled, FrameWriter, parseJson } from "./codec.js";
 import type { Context } from "./context.js";
 import { Event } from "./frames.js";
 import type { HoldEntry } from "./holds.js";
@@ -13,9 +13,15 @@ import type { InstanceState } from "./state.js";
 // The sidecar bounds a stream's queue, because `Ping` waits in it. Datagrams have no `Ping`.
 const MAX_QUEUED_DATAGRAM_BYTES = 1 << 20;
 const EVENT_OVERHEAD_BYTES = 128;
+/** A handler that has run for this long may be waiting for an answer that is queued behind it. */
+const DEADLOCK_TIMEOUT_MS = 5000;
+
+/** A field of an exported `Open`. A target cannot otherwise learn that its connection is closed. */
+export const REFUSED_KEY = "is_refused";
 
 const CONNECTION_EVENTS = [Event.ConnectionOpen, Event.Datagram];
 const REQUEST_EVENTS = [Event.WebSocketUpgrade, Event.HttpRequest];
+const ANSWER_EVENTS = [Event.Writable, Event.StreamStatus];
 const CLOSE_EVENTS = [Event.Close, Event.ConnectionClose, Event.HttpClose];
 const INPUT_EVENTS = [
   Event.Data,
@@ -40,6 +46,9 @@ class EventQueue {
   completion?: Promise<void>;
   /** Ends the wait for the running handler. */
   abandonHandler = () => {};
+  /** Defined while a handler runs. */
+  handlerStartTime?: number;
+  deadlockTimer?: NodeJS.Timeout;
 
   constructor(readonly id: number) {}
 }
@@ -79,6 +88,7 @@ export class Scheduler {
       // A copy, because a view would retain all input that was read with it.
       queue.events.add({ type, payload: copyUnpooled(payload) });
       queue.sizeBytes += EVENT_OVERHEAD_BYTES + payload.length;
+      if (ANSWER_EVENTS.includes(type) && !queue.deadlockTimer) this.#resolveDeadlock(key, queue);
     } else if (!queue.hasOverflowed) {
       queue.hasOverflowed = true;
       console.warn(`dropping datagrams of connection ${id}, whose handler is behind`);
@@ -146,13 +156,39 @@ export class Scheduler {
           queue.events.delete(event);
           this.handlers[Event.Ping](queue.id, event.payload);
         } else if (event.type === Event.ConnectionClose) closes.push([queue.id, event.payload]);
-        else if (!this.#isDiscarded(queue.id, event.type))
+        else if (event.type === Event.Open && this.state.closedInput.isClosed(queue.id)) {
+          const info = { ...parseJson<object>(event.payload), [REFUSED_KEY]: true };
+          writer.writeFrame(event.type, queue.id, JSON.stringify(info));
+        } else if (!this.#isDiscarded(queue.id, event.type))
           writer.writeFrame(event.type, queue.id, event.payload);
       }
     }
     for (const [id, reason] of closes) writer.writeFrame(Event.ConnectionClose, id, reason);
     writer.flushFrames();
     return Buffer.concat(chunks);
+  }
+
+  /** Handles the queued answers beside a handler that may await them, once that is old enough. */
+  #resolveDeadlock(key: number, queue: EventQueue): void {
+    queue.deadlockTimer = undefined;
+    const answers = [...queue.events].filter(({ type }) => ANSWER_EVENTS.includes(type));
+    if (answers.length === 0 || this.state.phase === "stopped") return;
+    const now = performance.now();
+    const delayMs = (queue.handlerStartTime ?? now) + DEADLOCK_TIMEOUT_MS - now;
+    if (delayMs > 0) {
+      queue.deadlockTimer = setTimeout(() => this.#resolveDeadlock(key, queue), delayMs).unref();
+      return;
+    }
+    for (const event of answers) {
+      queue.events.delete(event);
+      queue.sizeBytes -= EVENT_OVERHEAD_BYTES + event.payload.length;
+      const handler = this.#callHandler(key, event.type, queue.id, event.payload);
+      if (!handler) continue;
+      const hold = this.state.holds.acquireHold(`a handler of stream ${queue.id}`, () =>
+        this.context.interrupt(queue.id),
+      );
+      void handler.then(hold.release);
+    }
   }
 
   #isDiscarded(id: number, type: Event): boolean {
@@ -182,9 +218,13 @@ export class Scheduler {
       });
     const waitForHandler = (handler: Promise<unknown>) =>
       new Promise<unknown>((resolve) => {
-        hold.startTime = performance.now();
-        queue.abandonHandler = () => resolve(undefined);
-        handler.then(resolve);
+        hold.startTime = queue.handlerStartTime = performance.now();
+        const finishWait = () => {
+          if (queue.abandonHandler === finishWait) queue.handlerStartTime = undefined;
+          resolve(undefined);
+        };
+        queue.abandonHandler = finishWait;
+        handler.then(finishWait);
       });
     if (!result) await new Promise<void>((resolve) => this.#requestCallbacks?.push(resolve));
     let hold: HoldEntry = acquireHold();

@@ -26,6 +26,10 @@ export class InstanceState {
   inactiveOperationCount = 0;
   readonly holds = new Holds(() => this.#wakeWaiters());
   readonly closedInput = new ClosedInput();
+  /** The open streams whose client has sent `STOP_SENDING`, as far as `Writable` has reported it. */
+  readonly stoppedStreams = new Set<number>();
+  /** Whether the sidecar can send a Close frame with a status, and go on reading. */
+  canFinishWithStatus = false;
   /** By name. */
   readonly subscriptions = new Map<string, Subscription>();
   /** The test kit runs many instances in one process, and needs the same ids in each. */

@@ -28,7 +28,39 @@ const buildGame = (start: string): ProgramCase => ({
   refusal: /the timer from server.mjs:\d+ is pending/,
 });
 
+const buildLoader = (callback: string): ProgramCase => ({
+  source: `
+    const state = { bonusCount: 0 };
+    const prices = new Map();
+    function loadPrices() { prices.set("apple", 5); }
+    const loader = new (class { refresh() { loadPrices(); } })();
+    setTimeout(${callback}, 1);
+    setTimeout(() => { state.bonusCount++; loadTotal(); }, 1);
+    const loadTotal = () => prices.size;
+    wss.on("connection", (socket) => socket.on("message", async () => {
+      await sleep(20);
+      socket.send([prices.get("apple"), state.bonusCount].join());
+    }));
+    await serve({ state, localVariables: ["prices"] });`,
+  messages: ["", ""],
+  expected: ["5,1", "5,1"],
+});
+
 testPrograms(WS_PRELUDE, {
+  "a module's timeout that fills a local variable and increments the state refuses moves": {
+    source: `
+      const state = { loadCount: 0 }, prices = new Map();
+      setTimeout(() => { state.loadCount++; prices.set("apple", 5); }, 1);
+      wss.on("connection", (socket) => socket.on("message", () => socket.send(prices.get("apple"))));
+      await serve({ state, localVariables: ["prices"] });`,
+    messages: ["", ""],
+    expected: ["5"],
+    refusal: /the timeout from server.mjs:\d+ that changes both state and "prices"/,
+  },
+  "a module's timeout runs again if a function fills a local variable":
+    buildLoader("() => loadPrices()"),
+  "a module's timeout runs again if a method fills a local variable":
+    buildLoader("() => loader.refresh()"),
   "a timeout from a module's chained timeouts refuses moves": buildGame(
     "runLoop(); await serve({ state });",
   ),

@@ -8,7 +8,7 @@ import { serveSocketIo } from "splice-sdk/socket.io";
 import { serveWebSockets } from "splice-sdk/ws";
 import { WebSocketServer } from "ws";
 
-const state = { count: 0 };
+const state = { count: 0, closeCodes: [] };
 const server = createServer();
 let context;
 const options = {
@@ -43,7 +43,14 @@ function handleCommand(command, send) {
 if (process.argv[2] === "ws") {
   const sockets = new WebSocketServer({ server }).on("connection", (socket) => {
     const lines = [];
+    socket.on("close", (code) => state.closeCodes.push(code));
     socket.on("message", (data) => {
+      if (`${data}` === "close") return socket.close(4000, "closing");
+      if (`${data}` === "closing")
+        return socket.send(
+          [...sockets.clients].filter((it) => it.readyState === it.CLOSING).length,
+        );
+      if (`${data}` === "codes") return socket.send(`${state.closeCodes}`);
       if (`${data}` === "closure") lines.push(`${data}`);
       return handleCommand(`${data}`, (text) => socket.send(text));
     });

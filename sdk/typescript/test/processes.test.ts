@@ -1,9 +1,13 @@
 // What needs whole processes: the exit, the test kit's comparison, and the variables of many clients.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { Command } from "../src/frames.js";
+import { Command, Event } from "../src/frames.js";
+import { Instance } from "../src/testing/instance.js";
 import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 import {
   SOCKET_IO_PATH,
@@ -93,6 +97,72 @@ for (const [name, declaration, variable] of [
   });
 }
 
+for (const [name, listener, setup] of [
+  ["its listener", 'if (String(data) === "set") nickname = "ann"', ""],
+  [
+    "another client",
+    'if (String(data) === "set") for (const it of setters) it()',
+    'setters.add(() => { nickname = "ann"; });',
+  ],
+]) {
+  test(`a variable that ${name} assigns just before the pause is not lost`, async (context) => {
+    const source = `${WS_PRELUDE}
+      const setters = new Set();
+      wss.on("connection", (socket, request) => {
+        let nickname = request.url;
+        if (request.url === "/last") { ${setup} }
+        socket.on("message", (data) => { ${listener}; socket.send(nickname); });
+      });
+      await serve({ localVariables: ["setters"] });`;
+    const driver = await startDriver(context, source);
+    for (let index = 0; index < 1000; index++) await driver.connectWebSocket();
+    const stream = await driver.connectWebSocket("/last");
+    await driver.holder.waitUntilIdle();
+    const beforePause = () => driver.sendMessage(setup ? 1 : stream, "set");
+    await driver.moveService({ isForced: true, beforePause });
+    await waitUntil(() => driver.listOutput(stream, [Command.Interrupt]).length > 0);
+  });
+}
+
+test("captured objects of many clients are all compared, and more than 10,000 refuse", async (context) => {
+  const source = `${WS_PRELUDE}
+    wss.on("connection", (socket) => {
+      const session = { count: 0 };
+      socket.on("message", () => session.count++);
+    });
+    await serve();`;
+  const driver = await startDriver(context, source);
+  const streams: number[] = [];
+  while (streams.length <= 10_000) streams.push(await driver.connectWebSocket());
+  await driver.holder.waitUntilIdle();
+  await assert.rejects(
+    driver.moveService(),
+    /"session" is a captured object of over 10000 connections|a pause can read/,
+  );
+  const changedStreams = streams.slice(-3);
+  const beforePause = () => Promise.all(changedStreams.map((it) => driver.sendMessage(it)));
+  await driver.moveService({ isForced: true, beforePause });
+  await driver.holder.waitUntilIdle();
+  for (const stream of changedStreams)
+    assert.equal(driver.listOutput(stream, [Command.Interrupt]).length, 1);
+});
+
+test("a change in a large captured object is found among many clients", async (context) => {
+  const source = `${WS_PRELUDE}
+    wss.on("connection", (socket) => {
+      const board = Array(1000).fill(0);
+      socket.on("message", () => board[900]++);
+    });
+    await serve();`;
+  const driver = await startDriver(context, source);
+  for (let index = 0; index < CLIENT_COUNT; index++) await driver.connectWebSocket();
+  await driver.sendMessage(75);
+  await driver.moveService({ isForced: true });
+  await driver.holder.waitUntilIdle();
+  const isClosed = (stream: number) => driver.listOutput(stream, [Command.Interrupt]).length > 0;
+  assert.deepEqual([74, 75].map(isClosed), [false, true]);
+});
+
 test("a forced move that loses a shared field closes the clients that only read it", async (context) => {
   const source = `${WS_PRELUDE}
     const game = { pot: 0, bidders: new Set() };
@@ -107,4 +177,54 @@ test("a forced move that loses a shared field closes the clients that only read 
   await driver.moveService({ isForced: true });
   await driver.holder.waitUntilIdle();
   assert.equal(driver.listOutput(spectator, [Command.Interrupt]).length, 1);
+});
+
+test("a module's consumer of a Redis queue starts only in the holder", async (context) => {
+  let commands = "";
+  const redis = createServer((socket) =>
+    socket.on("data", (data) => {
+      commands += data;
+    }),
+  );
+  await once(redis.listen(0, "127.0.0.1"), "listening");
+  context.after(() => redis.close());
+  const source = `${WS_PRELUDE}
+    import { connect } from "node:net";
+    const { port } = ${JSON.stringify(redis.address())};
+    const client = connect(port, "127.0.0.1");
+    await new Promise((resolve) => client.write("*1\\r\\n$4\\r\\nPING\\r\\n", resolve));
+    client.write("*3\\r\\n$5\\r\\nBLPOP\\r\\n$4\\r\\njobs\\r\\n$1\\r\\n0\\r\\n");
+    await serve();`;
+  const instance = await Instance.create([process.execPath, await writeProgram(context, source)]);
+  context.after(() => instance.killProgram());
+  await waitUntil(() => commands.includes("PING"));
+  await instance.waitUntilIdle();
+  assert.doesNotMatch(commands, /BLPOP/);
+  await instance.activateService(1);
+  await waitUntil(() => commands.includes("BLPOP"));
+});
+
+test("a process that has waited 5 s as a standby keeps no message of a subscription", async (context) => {
+  const source = `
+    import { serve } from "splice-sdk";
+    await serve((context) => {
+      const subscription = context.createSubscription("relay", {
+        async subscribe() {},
+        async unsubscribe() {},
+        async publish() {},
+        handleMessage: (_, text) => context.send(1, text),
+      });
+      subscription.addChannel("news");
+      subscription.pushMessage("news", "early");
+      return { handleMessage: () => subscription.pushMessage("news", "late"), snapshot: () => "", restore() {} };
+    });`;
+  const standby = await Instance.create([process.execPath, await writeProgram(context, source)]);
+  context.after(() => standby.killProgram());
+  await standby.waitUntilIdle();
+  await sleep(5100);
+  await standby.waitUntilIdle();
+  await standby.activateService(1);
+  await standby.sendEvent(Event.TextMessage, 1);
+  await waitUntil(() => standby.commands.length > 0);
+  assert.equal(`${standby.commands[0].payload}`, "late");
 });

@@ -5,12 +5,15 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { once } from "node:events";
 import type { RequestListener } from "node:http";
 import { Readable } from "node:stream";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Server } from "socket.io";
 import { createSocketIoService } from "splice-sdk/socket.io";
 
-import { Command } from "../src/frames.js";
+import { Command, Event } from "../src/frames.js";
+import { encodeJson } from "../src/testing/instance.js";
 import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 import { SOCKET_IO_PATH } from "./programs.js";
 
@@ -110,6 +113,52 @@ test("a Blob keeps its order, and the close listener gets the status of close", 
     Command.CloseWebSocket,
   ]);
   assert.deepEqual([output.slice(0, 2), output.length], [["a", "b"], 3]);
+});
+
+async function startClosingServer(events: string[], closeTimeout?: number) {
+  const driver = await ServiceDriver.startWebSockets((sockets) => {
+    Object.assign(sockets.options, { closeTimeout });
+    sockets.on("connection", (socket) => {
+      events.push("connection");
+      socket.on("message", (data) => events.push(`${data}`));
+      socket.on("close", (code) => events.push(`${code}`));
+      socket.close(4000);
+    });
+  });
+  await driver.holder.sendEvent(Event.Version, 3, Buffer.from([1, 0, 0, 0, 0, 0, 0, 0]));
+  return { driver, stream: await driver.connectWebSocket() };
+}
+
+test("a close that the client does not answer ends after closeTimeout", async () => {
+  const { driver, stream } = await startClosingServer([], 1);
+  assert.equal(driver.listOutput(stream, [Command.Finish]).length, 1);
+  await waitUntil(() => driver.listOutput(stream, [Command.CloseWebSocket]).length === 1);
+});
+
+test("a client that has not answered a close does not reach the target", async () => {
+  const events: string[] = [];
+  const { driver, stream } = await startClosingServer(events);
+  await driver.moveService({ beforePause: () => driver.sendMessage(stream, "early") });
+  await driver.sendMessage(stream, "late");
+  assert.deepEqual(events, ["connection", "early", "4000"]);
+});
+
+test("a request whose client leaves while a move holds it back is handled", async () => {
+  const bodies: string[] = [];
+  const driver = await ServiceDriver.startWebSockets((_, __, server) =>
+    server.on("request", async (request, response) => {
+      await sleep(1);
+      bodies.push(await text(request));
+      response.end();
+    }),
+  );
+  const beforePause = async () => {
+    const stream = await driver.sendRequest("/", [["content-length", "6"]], "beacon");
+    await sleep(200);
+    await driver.holder.sendEvent(Event.HttpClose, stream, encodeJson({ name: "client_reset" }));
+  };
+  await driver.moveService({ beforePause });
+  assert.deepEqual(bodies, ["beacon"]);
 });
 
 test("a Socket.IO session that is closed during its CONNECT blocks no move", async () => {

@@ -1,13 +1,14 @@
 // The cut of an ordered subscription, on a broker in this process.
 
 import assert from "node:assert/strict";
-import { EventEmitter } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { Event } from "../src/frames.js";
 import { createRedisSubscription } from "../src/redis.js";
 import type { Subscription } from "../src/subscription.js";
 import { encodeJson, Instance } from "../src/testing/instance.js";
+import { waitUntil } from "./adapter-instances.js";
 
 class Broker {
   /** What the holders have handled, in order. */
@@ -16,6 +17,7 @@ class Broker {
   #channels = new Map<Subscription<string>, Set<string>>();
   #nextNumber = 0;
   losesMarkers = false;
+  handleFreeze = (): unknown => undefined;
   handleMessage = (message: string): unknown => this.handled.push(message);
 
   get published(): string[] {
@@ -42,7 +44,7 @@ class Broker {
       this.#channels.set(subscription, channels);
       this.subscriptions.push(subscription);
       await subscription.addChannel("news");
-      return { snapshot: () => "", restore() {} };
+      return { snapshot: () => "", restore() {}, handleFreeze: () => this.handleFreeze() };
     });
   }
 
@@ -142,6 +144,21 @@ test("a forced move completes without a marker or with a late channel, and repor
   broker.losesMarkers = true;
   await moveService(broker, second, undefined, true);
   assert.match(`${broker.subscriptions[2].lossCause}`, /without a marker/);
+});
+
+test("a move that is aborted during handleFreeze does not go on to the cut", async () => {
+  const [broker, source] = await startService();
+  const emitter = new EventEmitter();
+  broker.handleFreeze = () => once(emitter, "finish");
+  await source.copyParts();
+  const freeze = source.requestAnswer(Event.Freeze, new Map());
+  await waitUntil(() => emitter.listenerCount("finish") > 0);
+  await source.sendEvent(Event.Resume);
+  await assert.rejects(freeze, /the move was aborted/);
+  emitter.emit("finish");
+  await setTimeout(20);
+  broker.publishNumber();
+  assert.deepEqual(broker.handled, ["0"]);
 });
 
 test("a marker does not wait behind a slow command of the Redis publisher", async () => {

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { WebSocket } from "ws";
 
 import { listPendingTimers, observeResources } from "../src/adapters/work/resources.js";
-import { getLoopTime } from "../src/adapters/work/timers.js";
+import { getLoopTime, type InternalTimeout } from "../src/adapters/work/timers.js";
 import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 
 const HOUR_MS = 3_600_000;
@@ -164,4 +164,27 @@ test("a module's timeout counts as a sleep only if it resolves an older promise"
     tracked.map((it) => it?.lineage?.hasResolvedPromise),
     [false, true],
   );
+});
+
+test("timers that are overdue at the snapshot fire in the order of their deadlines", async () => {
+  const driver = await ServiceDriver.startWebSockets((sockets, options) => {
+    const timers: NodeJS.Timeout[] = [];
+    sockets.on("connection", (socket) => {
+      timers.push(setTimeout(() => socket.send("second"), HOUR_MS));
+      timers.push(setTimeout(() => socket.send("first"), 2 * HOUR_MS));
+    });
+    // The deadlines pass while the pause blocks the event loop.
+    options.handleStart = ({ state }) => {
+      const setPhase = state.setPhase.bind(state);
+      state.setPhase = (phase) => {
+        for (const [index, timer] of phase === "waiting" ? timers.entries() : [])
+          (timer as InternalTimeout)._idleStart -= 2 * (index + 1) * HOUR_MS;
+        setPhase(phase);
+      };
+    };
+  });
+  const stream = await driver.connectWebSocket();
+  await driver.moveService();
+  await waitUntil(() => driver.listOutput(stream).length === 2);
+  assert.deepEqual(driver.listOutput(stream), ["first", "second"]);
 });

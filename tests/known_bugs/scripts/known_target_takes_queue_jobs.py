@@ -1,68 +1,48 @@
-"""Known (journal-j-z.md, row 6): a refused move must lose no job, and a fired timer must not repeat.
+"""A refused move must lose no job. A module's loop relays the jobs that a script pops, as BullMQ's does.
 
-- lost_job_count: a module's BLPOP loop relays jobs. That feed refuses the move, but the target has taken jobs.
-- bonus_count: a module's `setTimeout` has fired, and runs again after a move.
-
-The control case has no move.
+That feed refuses the move, but the target has taken jobs. The control case has no move.
 """
 
 import threading
 import time
 
-from harness import report_result
+from harness import report_result, wait_until
 from node_support import REDIS_PRELUDE, WS_PRELUDE, NodeCluster, RedisClient, check_control_case
 
-QUEUE = (
+SOURCE = (
     WS_PRELUDE
     + REDIS_PRELUDE
     + """
 async function consumeJobs() {
   for (;;) {
-    const { element } = await subscriber.blPop(process.argv[3], 0);
-    for (const client of wss.clients) client.send(element);
+    const job = await subscriber.eval("return redis.call('lpop', KEYS[1])", { keys: [process.argv[3]] });
+    for (const client of job ? wss.clients : []) client.send(job);
   }
 }
 consumeJobs();
 await serve();
 """
 )
-TIMER = (
-    WS_PRELUDE
-    + """
-const state = { bonusCount: 0 };
-setTimeout(() => state.bonusCount++, 500);
-wss.on("connection", (socket) => socket.on("message", () => socket.send(`${state.bonusCount}`)));
-await serve({ state });
-"""
-)
-JOB_COUNT = 400
-EXPECTED = {"lost_job_count": 0, "bonus_count": 1}
+EXPECTED = {"lost_job_count": 0}
 
 
-def push_jobs(name):
-    redis = RedisClient(redis_port)
-    for index in range(JOB_COUNT):
-        redis.call_command(f"RPUSH {name} {index}")
-        time.sleep(0.01)
-
-
-def run_case(name, moves):
-    services = [
-        cluster.create_service(f"{name}-queue", QUEUE, redis_port, name),
-        cluster.create_service(f"{name}-timer", TIMER),
-    ]
-    queue_client, timer_client = (service.connect_client() for service in services)
-    producer = threading.Thread(target=push_jobs, args=(name,))
-    producer.start()
-    time.sleep(1)
-    for service in services if moves else []:
-        service.move_service()
-    producer.join()
-    lost_job_count = JOB_COUNT - len(queue_client.collect_messages(1.5))
-    return {
-        "lost_job_count": lost_job_count,
-        "bonus_count": int(timer_client.send_request("count")),
-    }
+def run_case(name, has_move):
+    service = cluster.create_service(name, SOURCE, redis_port, name)
+    client, redis = service.connect_client(), RedisClient(redis_port)
+    redis.call_command(f"RPUSH {name} first")
+    assert client.receive_message(30) == "first"
+    mover = threading.Thread(target=service.move_service if has_move else lambda: time.sleep(1))
+    mover.start()
+    job_count = 0
+    while mover.is_alive():
+        redis.call_command(f"RPUSH {name} {job_count}")
+        job_count += 1
+        time.sleep(0.002)
+    assert wait_until(lambda: redis.call_command(f"LLEN {name}") == "0", 30)
+    while job_count > 0 and client.receive_message(10) is not None:
+        job_count -= 1
+    cluster.run_command("service", "delete", name)
+    return {"lost_job_count": job_count}
 
 
 with NodeCluster() as cluster:

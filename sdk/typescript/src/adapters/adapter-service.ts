@@ -26,14 +26,15 @@ import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
 import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
 import { checkValue, findProblem } from "./value-graph.js";
+import type { CallEffects } from "./variables/call-effects.js";
 import { describeLoop } from "./variables/loop-variables.js";
-import { analyzeFunction } from "./variables/source-text.js";
 import { runInSlices } from "./variables/steps.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
+import { finishStartup, resumeConsumers } from "./work/queue-consumers.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
 import {
@@ -166,6 +167,7 @@ export abstract class AdapterService<Connections> implements Service {
       promoteYoungObjects();
     };
     this.#delayFinish();
+    finishStartup();
     // A client of the server's own port could not move.
     httpServer.on("listening", () => httpServer.close());
     if (httpServer.listening) httpServer.close();
@@ -193,7 +195,13 @@ export abstract class AdapterService<Connections> implements Service {
     warmUpSerialization();
     const { state, snapshot, localVariables = [] } = this.options;
     const hooks = [snapshot, ...(this.#parts?.listSnapshotHooks() ?? [])];
-    this.#variableCheck = new VariableCheck(state, hooks, localVariables, () => this.listOwners());
+    this.#variableCheck = new VariableCheck(
+      state,
+      hooks,
+      localVariables,
+      () => this.listOwners(),
+      () => this.listFrameworkProperties(),
+    );
     return this;
   }
 
@@ -243,6 +251,7 @@ export abstract class AdapterService<Connections> implements Service {
     }
     await runInSlices(scanSubjects(this.work.listTimers()), TIMER_SCAN_TIMEOUT_MS, move.signal);
     this.#checkSubscribers();
+    this.#checkModuleTimeouts();
     this.work.classifyPackageTimers();
     this.#requests.suspendRequests();
     this.#findUnmovableValues(this.#uncopiedKeys);
@@ -317,6 +326,8 @@ export abstract class AdapterService<Connections> implements Service {
     if (version !== 1 && version !== SNAPSHOT_VERSION) {
       throw new Error(`unknown snapshot version ${version}`);
     }
+    // The restore may wait for a command behind that of a consumer, and a forced move must not fail.
+    if (isForced) resumeConsumers();
     if (hookValue && !restore) throw new MoveRefusedError("the target lacks the option restore");
     for (const [key, { get, set }] of Object.entries(Object.getOwnPropertyDescriptors(state)))
       if (get && !set) Reflect.deleteProperty(movedState, key);
@@ -339,6 +350,7 @@ export abstract class AdapterService<Connections> implements Service {
     await this.#recovery?.finishRecovery(subscriptions.flatMap((it) => it.lossCause ?? []));
     this.#recovery = undefined;
     this.#parts?.forgetKeys();
+    resumeConsumers();
     this.#timers.startInitialTimers();
     resumeTimers(this.work.listTimers());
     const { handleActivate } = this.options;
@@ -392,6 +404,11 @@ export abstract class AdapterService<Connections> implements Service {
     emitRequest(this.httpServer, type, connection);
   }
 
+  /** Returns the application's values that the framework's objects lose, as variables by name. */
+  protected listFrameworkProperties(): Map<string, unknown> {
+    return new Map();
+  }
+
   /** Returns whether a move may hold `request` back. */
   protected canRequestWait(_request: HttpRequest): boolean {
     return true;
@@ -431,11 +448,26 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   /** A module's timeout that has prepared its own process must run in the target too. */
-  #hasEndedForService({ timer, callback, isRepeating, lineage }: TrackedTimer): boolean {
-    if (!timer._destroyed || isRepeating || lineage?.hasOpenedResource) return false;
-    if (lineage?.hasResolvedPromise) return false;
-    const { usedNames } = analyzeFunction(`${callback}`);
-    return !this.options.localVariables?.some((name) => usedNames.includes(name));
+  #hasEndedForService(tracked: TrackedTimer): boolean {
+    if (!isFinishedTimeout(tracked)) return false;
+    const effects = this.#findTimeoutEffects(tracked);
+    return !effects?.usesLocalVariable || effects.updatesState;
+  }
+
+  /** Returns undefined if the timeout was cleared before it fired, which Node marks with -1. */
+  #findTimeoutEffects({ timer, callback }: TrackedTimer): CallEffects | undefined {
+    if (timer._idleTimeout === -1) return;
+    return this.#variableCheck?.findCallEffects([callback, ...(timer._timerArgs ?? [])]);
+  }
+
+  /** Refuses the move for a module's timeout that the target can neither repeat nor skip. */
+  #checkModuleTimeouts(): void {
+    for (const [tracked] of this.#moduleTimers.filter(([it]) => isFinishedTimeout(it))) {
+      const { filledName, updatesState } = this.#findTimeoutEffects(tracked) ?? {};
+      if (!filledName || !updatesState) continue;
+      const description = `the timeout from ${tracked.location} that changes both state and "${filledName}"`;
+      this.#addUnmovableValue(this.work.serviceOwner, description);
+    }
   }
 
   #checkSubscribers(): void {
@@ -482,4 +514,10 @@ export abstract class AdapterService<Connections> implements Service {
     if (description)
       this.#unmovableValues.push(this.work.startOperation(owner, description, "permanent"));
   }
+}
+
+/** Returns whether a timeout has ended without starting a timer or I/O, or resolving a promise. */
+function isFinishedTimeout({ timer, isRepeating, lineage }: TrackedTimer): boolean {
+  const hasContinued = lineage?.hasOpenedResource || lineage?.hasResolvedPromise;
+  return timer._destroyed && !isRepeating && !hasContinued;
 }

@@ -19,12 +19,15 @@ interface Entry {
   event: RequestEvent;
   connection: HttpConnection;
   startTime: number;
+  /** How long a move has held the request back. */
+  delayMs: number;
 }
 
 export class HttpRequests {
   #entries = new Map<number, Entry>();
   /** Defined while new requests wait for a move, and on a target until its activation. */
   #queuedEvents?: Map<number, RequestEvent>;
+  #queueTimes = new WeakMap<RequestEvent, number>();
 
   constructor(
     private readonly output: Output,
@@ -40,7 +43,7 @@ export class HttpRequests {
     const [type, stream, request, body] = event;
     // Node's parser rejects such a target, so a server may copy any other into a header.
     if (/[^!-~]/.test(request.path)) return void this.output.flushText().respond(stream, 400);
-    if (this.#queuedEvents && canWait) return void this.#queuedEvents.set(stream, event);
+    if (this.#queuedEvents && canWait) return void this.#queueEvent(event);
     const connection = new HttpConnection(this.output, this.work, stream, request, body);
     const { owner } = connection;
     // Only a safe method may run twice (RFC 9110, section 9.2.1).
@@ -50,15 +53,33 @@ export class HttpRequests {
       this.#entries.delete(stream);
       endOperation();
     };
-    this.#entries.set(stream, { event, connection, startTime: performance.now() });
+    const startTime = performance.now();
+    const delayMs = startTime - (this.#queueTimes.get(event) ?? startTime);
+    this.#entries.set(stream, { event, connection, startTime, delayMs });
     this.dispatchRequest(type, connection);
   }
 
   /** Returns whether `stream` was a request. */
   handleClose(stream: number): boolean {
-    return Boolean(
-      this.getConnection(stream)?.abandonRequest() ?? this.#queuedEvents?.delete(stream),
-    );
+    const event = this.#queuedEvents?.get(stream);
+    this.#queuedEvents?.delete(stream);
+    // The request is complete, so a stock server would have handled it.
+    if (event?.[0] === "request") runInNewScope(() => this.handleRequest(event, false));
+    const entry = this.#entries.get(stream);
+    if (!entry) return event !== undefined;
+    const { connection, delayMs } = entry;
+    if (delayMs === 0 || connection.owner.isRestartable) connection.abandonRequest();
+    else {
+      // Its listener gets as much time to read the body as it would have had without the move.
+      const abandonRequest = () => this.#entries.has(stream) && connection.abandonRequest();
+      setTimeout(abandonRequest, delayMs).unref();
+    }
+    return true;
+  }
+
+  #queueEvent(event: RequestEvent): void {
+    this.#queuedEvents?.set(event[1], event);
+    this.#queueTimes.set(event, performance.now());
   }
 
   /** Returns whether a request has started within `ageMs`, and may thus be answered soon. */
@@ -69,7 +90,8 @@ export class HttpRequests {
 
   /** Holds new requests back, so that overlapping ones cannot block a move. */
   suspendRequests(events: RequestEvent[] = []): void {
-    this.#queuedEvents ??= new Map(events.map((event) => [event[1], event]));
+    this.#queuedEvents ??= new Map();
+    for (const event of events) this.#queueEvent(event);
   }
 
   resumeRequests(): void {

@@ -72,7 +72,7 @@ export function findProblem(value: unknown, options?: GraphOptions): string | un
  */
 export function collectProperties(
   socket: object,
-  frameworkKeys: ReadonlySet<string>,
+  frameworkKeys: Pick<Set<string>, "has">,
   /** How many of its first keys are known as the framework's. */
   skippedCount = 0,
 ): Record<string, unknown> | undefined {

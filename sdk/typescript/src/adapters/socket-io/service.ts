@@ -14,6 +14,7 @@ import { describeSetup, type SetupRecord } from "../work/listeners.js";
 import type { Owner } from "../work/owner.js";
 import { prepareRecovery, type Recovery } from "../work/recovery.js";
 import { Engine } from "./engine.js";
+import { listFrameworkProperties } from "./framework-properties.js";
 import { observeServer } from "./interception.js";
 import {
   Adapter,
@@ -152,6 +153,10 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
 
   protected getWindow(stream: number): SendWindow | undefined {
     return this.#engine.streamSessions.get(stream)?.window;
+  }
+
+  protected override listFrameworkProperties(): Map<string, unknown> {
+    return listFrameworkProperties(this.io);
   }
 
   protected override canRequestWait(request: HttpRequest): boolean {

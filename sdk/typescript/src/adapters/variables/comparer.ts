@@ -1,7 +1,7 @@
 /** What the checks of module and connection variables share: how they digest and compare values. */
 
 import type { Owner } from "../work/owner.js";
-import { type Digest, type DigestOptions, digestValues } from "./digest.js";
+import { type Details, type Digest, type DigestOptions, digestValues } from "./digest.js";
 import { classifyName, DisposableFinder, type DisposableKind } from "./disposable.js";
 import type { Script } from "./inspector.js";
 import { SESSION_STORE_NAME } from "./packages.js";
@@ -17,13 +17,19 @@ export const MAX_SMALL_VALUE_COUNT = 256;
 const MIN_LARGE_VALUE_COUNT = MAX_SMALL_VALUE_COUNT / 2;
 
 /** A digest as a snapshot carries it. The hash is undefined if the value was too large. */
-export type Summary = [hash: number | undefined, valueCount: number];
+export type Summary = [
+  hashWithoutDetails: number | undefined,
+  valueCount: number,
+  details?: Omit<Details, "hash" | "pendingPaths">,
+];
 
 export class Comparer {
   /** What moves by other means or may differ: `state`, tables, caches and the hooks' variables. */
   readonly skippedObjects = new WeakSet<object>();
   /** For the log, what the current move does not keep or compare. */
   readonly notices = new Set<string>();
+  /** On a target, whether functions may have another text than on the source. */
+  isEdited = false;
   /** Listing the keys of a large object takes one long step, so it is done once for each move. */
   #knownKeys = new WeakMap<object, string[]>();
   #finders = new WeakMap<Script, DisposableFinder>();
@@ -85,22 +91,38 @@ export class Comparer {
     const visitValue =
       features && ((path: number, hash: number) => features.set(path ^ seed, hash ^ seed));
     const options = { maxValueCount: MAX_SMALL_VALUE_COUNT, visitValue };
-    const { hash, valueCount } = runSteps(this.digestValues(values, options));
-    return [hash, valueCount];
+    return summarizeDigest(runSteps(this.digestValues(values, options)));
   }
 
   /** Its cost is bounded by that of the source's digest. */
-  matchesSummary(values: Iterable<unknown>, [expectedHash, valueCount]: Summary): boolean {
+  matchesSummary(
+    values: Iterable<unknown>,
+    [expectedHash, valueCount, expected]: Summary,
+  ): boolean {
     // A handle counts as a value but has no hash, so equal values may have different counts.
     const maxValueCount =
       expectedHash === undefined ? MIN_LARGE_VALUE_COUNT : 2 * valueCount + MAX_SMALL_VALUE_COUNT;
-    return runSteps(this.digestValues(values, { maxValueCount })).hash === expectedHash;
+    const digest = runSteps(this.digestValues(values, { maxValueCount }));
+    if (summarizeDigest(digest)[0] !== expectedHash) return false;
+    const { nameHash = 0, textHash = 0, pendingPaths = [] } = digest.details ?? {};
+    return (
+      !expected ||
+      (nameHash === expected.nameHash &&
+        (this.isEdited || textHash === expected.textHash) &&
+        !pendingPaths.some((it) => expected.settledPaths.includes(it)))
+    );
   }
 
   forgetMove(): void {
     this.#knownKeys = new WeakMap();
     this.notices.clear();
   }
+}
+
+export function summarizeDigest({ hash, valueCount, details }: Digest): Summary {
+  if (hash === undefined || !details?.hash) return [hash, valueCount];
+  const { nameHash, textHash, settledPaths } = details;
+  return [(hash - details.hash) | 0, valueCount, { nameHash, textHash, settledPaths }];
 }
 
 export function describeDifference(name: string, scope: string, owner?: Owner): string {

@@ -1,5 +1,6 @@
 /** Compares the variables that connections' listeners and timers have captured. */
 
+import { MoveRefusedError } from "../../holds.js";
 import type { Owner } from "../work/owner.js";
 import {
   type Comparer,
@@ -7,8 +8,9 @@ import {
   describeDifference,
   MAX_SMALL_VALUE_COUNT,
   type Summary,
+  summarizeDigest,
 } from "./comparer.js";
-import { ConnectionScopes } from "./connection-scopes.js";
+import { ConnectionScopes, type MutableVariable } from "./connection-scopes.js";
 import { hashText, type OwnerKey } from "./digest.js";
 import { getSource } from "./inspector.js";
 import { listChangedFields } from "./instance-fields.js";
@@ -21,33 +23,43 @@ import { isObject } from "./value-kinds.js";
 
 /** The target compares the connections that the scan has chosen first, while it can still refuse. */
 const SAMPLED_CONNECTION_COUNT = 8;
-/**
- * Reading a connection takes about 0.2 ms. For this long, a pause reads those whose input since the
- * scan can have assigned a variable, and then the others. The rest keep the bindings of the scan.
- */
-const READ_BUDGET_MS = 250;
-const IDLE_READ_BUDGET_MS = 50;
-/** How many values of one variable are compared, for all connections together. */
-const TOTAL_VALUE_COUNT = 65_536;
+/** Reading a connection takes about 0.1 ms. A pause reads for this long, and then refuses the move. */
+const READ_TIMEOUT_MS = 500;
+/** The second attempt of a forced move may pause for longer. It closes the unread connections. */
+const FORCED_READ_TIMEOUT_MS = 5000;
+/** It always reads this many, so that a small service's result does not depend on the load. */
+const MIN_READ_COUNT = 1024;
+/** Clients wait while the target compares captured objects, and must do so for under 2 s. */
+const MAX_OBJECT_OWNER_COUNT = 10_000;
+/** How many values a pause digests of the variables that exceed `MAX_SMALL_VALUE_COUNT`. */
+const LARGE_VALUE_COUNT = 524_288;
+/** No value matches it, so the target of a forced move closes the connection. */
+const UNKNOWN_SUMMARY: Summary = [Number.NaN, 0];
 const CONNECTIONS_PER_STEP = 4;
 export const CONNECTIONS_PER_BATCH = 16;
 
-type ConnectionVariable = [name: string, summary: Summary, distinctCount: number];
-export type ConnectionRecord = [key: OwnerKey, ConnectionVariable[]];
+/** With `isReference`, the summary is that of the paths of shared objects, and not of their contents. */
+type ConnectionVariable = [
+  name: string,
+  summary: Summary,
+  distinctCount: number,
+  isReference?: true,
+];
+export type ConnectionRecord = [key: OwnerKey, ConnectionVariable[], hasOnlyPrimitives?: boolean];
 
 interface ScanResult {
   scopes: ConnectionScopes;
   variables: ConnectionVariable[];
+  mutableVariable?: MutableVariable;
   /** That of the owner at the scan. */
-  inputCount: number;
+  listenerCallCount: number;
 }
 
 export class ConnectionCheck {
   #scanResults = new Map<Owner, ScanResult>();
   #candidates = new Map<Owner, Features>();
   #sample = new Set<Owner>();
-  #sharedObjects = new WeakSet<object>();
-  #movedObjects = new WeakSet<object>();
+  #sharedPaths = new WeakMap<object, string>();
   /** By the text of a listener. */
   #changedFields = new Map<string, string[]>();
 
@@ -72,7 +84,7 @@ export class ConnectionCheck {
       ConnectionScopes.readAll(batch);
       if (!hasSharedObjects && batch.some(({ variables }) => variables.size > 0)) {
         hasSharedObjects = true;
-        [this.#sharedObjects, this.#movedObjects] = yield* this.moduleCheck.listSharedObjects();
+        this.#sharedPaths = yield* this.moduleCheck.listSharedObjects();
       }
       for (const scopes of batch) {
         const features: Features = new Map();
@@ -82,7 +94,8 @@ export class ConnectionCheck {
         this.#scanResults.set(scopes.owner, {
           scopes,
           variables,
-          inputCount: scopes.owner.inputCount,
+          mutableVariable: scopes.findMutableVariable((it) => !this.#getDisposableKind(scopes, it)),
+          listenerCallCount: scopes.owner.listenerCallCount,
         });
         if (variables.length > 0) this.#candidates.set(scopes.owner, features);
       }
@@ -125,54 +138,94 @@ export class ConnectionCheck {
   }
 
   /** Describes all connections. Those that most likely differ on the target come first. */
-  snapshotConnections(): ConnectionRecord[] {
-    const startTime = performance.now();
+  snapshotConnections(isForced: boolean): ConnectionRecord[] {
+    const refuseMove = (name: string | undefined, problem: string) => {
+      if (isForced) return;
+      const subject = name === undefined ? "a captured variable" : `the variable "${name}"`;
+      throw new MoveRefusedError(
+        `${subject} ${problem}; keep it on the socket, or list it in the option localVariables`,
+      );
+    };
     const owners = this.comparer.listOwners();
-    const mayHaveChanged = (owner: Owner) => {
-      const result = this.#scanResults.get(owner);
-      if (!result || result.inputCount === owner.inputCount) return !result;
-      return result.variables.some(([name]) => result.scopes.assignedNames.has(name));
-    };
-    const isMutable = (owner: Owner) => this.#scanResults.get(owner)?.scopes.isMutable;
-    const currentScopes = new Map<Owner, ConnectionScopes>();
-    const readOwners = (queue: Owner[], budgetMs: number) => {
-      // The first batch is always read, so that a small service's result does not depend on the load.
-      while (queue.length > 0) {
-        const batch = queue
-          .splice(0, CONNECTIONS_PER_BATCH)
-          .map((it) => this.#createScopes(it, this.#scanResults.get(it)?.scopes));
-        ConnectionScopes.readAll(batch);
-        for (const scopes of batch) currentScopes.set(scopes.owner, scopes);
-        if (performance.now() > startTime + budgetMs) break;
-      }
-      return queue.length;
-    };
-    const unreadCount = readOwners(owners.filter(mayHaveChanged), READ_BUDGET_MS);
-    if (unreadCount > 0)
-      this.comparer.notices.add(`has not read the latest variables of ${unreadCount} connections`);
-    readOwners(
-      owners.filter((it) => isMutable(it) && !currentScopes.has(it)),
-      IDLE_READ_BUDGET_MS,
+    const changedOwners = owners.filter((it) => this.#mayHaveChanged(it));
+    const currentScopes = this.#readConnections(
+      changedOwners,
+      isForced ? FORCED_READ_TIMEOUT_MS : READ_TIMEOUT_MS,
     );
-    const sample = [...this.#sample].filter((it) => !it.isClosed);
-    const maxValueCount = Math.max(MAX_SMALL_VALUE_COUNT, TOTAL_VALUE_COUNT / owners.length);
-    const summarize = cacheByObject((values): Summary => {
-      const { hash, valueCount } = runSteps(this.comparer.digestValues(values, { maxValueCount }));
-      return [hash, valueCount];
+    const unreadOwners = new Set(changedOwners.slice(currentScopes.size));
+    const getMutableName = (owner: Owner) => this.#scanResults.get(owner)?.mutableVariable?.name;
+    if (unreadOwners.size > 0)
+      refuseMove(
+        getMutableName(changedOwners[0]),
+        `may have changed for ${changedOwners.length} connections, of which a pause can read ${currentScopes.size}`,
+      );
+    let remainingCount = LARGE_VALUE_COUNT;
+    const digestValues = cacheByObject((values): Summary => {
+      const maxValueCount = Math.max(MAX_SMALL_VALUE_COUNT, remainingCount);
+      const digest = runSteps(this.comparer.digestValues(values, { maxValueCount }));
+      if (digest.valueCount > MAX_SMALL_VALUE_COUNT) remainingCount -= digest.valueCount;
+      return digest.hash === undefined ? UNKNOWN_SUMMARY : summarizeDigest(digest);
     });
+    const summarize = (values: Set<unknown>, name: string) => {
+      const summary = digestValues(values);
+      if (summary === UNKNOWN_SUMMARY)
+        refuseMove(name, `exceeds the ${LARGE_VALUE_COUNT} captured values that a pause compares`);
+      return summary;
+    };
+    const sample = [...this.#sample].filter((it) => !it.isClosed);
     const records: ConnectionRecord[] = [];
+    let objectOwnerCount = 0;
     for (const owner of new Set([...sample, ...currentScopes.keys(), ...owners])) {
-      const [scopes, result] = [currentScopes.get(owner), this.#scanResults.get(owner)];
-      const updateVariable = ([name, summary, count]: ConnectionVariable): ConnectionVariable => {
-        const values = result?.scopes.variables.get(name) ?? new Set();
-        return [name, [...values].some(isObject) ? summarize(values) : summary, count];
-      };
-      const variables = scopes
-        ? this.#summarizeVariables(scopes, summarize)
-        : result?.variables.map(updateVariable);
-      if (variables?.length) records.push([owner.connection.key, variables]);
+      const { key } = owner.connection;
+      if (unreadOwners.has(owner)) {
+        records.push([key, [[getMutableName(owner) ?? "", UNKNOWN_SUMMARY, 0]]]);
+        continue;
+      }
+      const result = this.#scanResults.get(owner);
+      const scopes = currentScopes.get(owner) ?? result?.scopes;
+      if (!scopes) continue;
+      const getValues = (name: string) => scopes.variables.get(name) ?? new Set();
+      const hasObject = ([name, , , isReference]: ConnectionVariable) =>
+        !isReference && [...getValues(name)].some(isObject);
+      const updateVariable = (it: ConnectionVariable): ConnectionVariable =>
+        hasObject(it) ? [it[0], summarize(getValues(it[0]), it[0]), it[2]] : it;
+      const variables =
+        scopes === result?.scopes
+          ? result.variables.map(updateVariable)
+          : this.#summarizeVariables(scopes, summarize);
+      const objectName = variables.find(hasObject)?.[0];
+      if (objectName !== undefined && ++objectOwnerCount > MAX_OBJECT_OWNER_COUNT)
+        refuseMove(
+          objectName,
+          `is a captured object of over ${MAX_OBJECT_OWNER_COUNT} connections`,
+        );
+      const hasOnlyPrimitives = objectName === undefined && !variables.some((it) => it[3]);
+      if (variables.length > 0) records.push([key, variables, hasOnlyPrimitives]);
     }
     return records;
+  }
+
+  /** Returns whether the scan has not read `owner`, or a variable can have been assigned since. */
+  #mayHaveChanged(owner: Owner): boolean {
+    const result = this.#scanResults.get(owner);
+    if (!result?.mutableVariable) return !result;
+    const { mutableVariable, listenerCallCount } = result;
+    return !mutableVariable.needsListener || listenerCallCount !== owner.listenerCallCount;
+  }
+
+  /** Reads `owners` in order, until `timeoutMs` has passed. */
+  #readConnections(owners: Owner[], timeoutMs: number): Map<Owner, ConnectionScopes> {
+    const deadline = performance.now() + timeoutMs;
+    const results = new Map<Owner, ConnectionScopes>();
+    for (let index = 0; index < owners.length; index += CONNECTIONS_PER_BATCH) {
+      if (index >= MIN_READ_COUNT && performance.now() > deadline) break;
+      const batch = owners
+        .slice(index, index + CONNECTIONS_PER_BATCH)
+        .map((it) => this.#createScopes(it, this.#scanResults.get(it)?.scopes));
+      ConnectionScopes.readAll(batch);
+      for (const scopes of batch) results.set(scopes.owner, scopes);
+    }
+    return results;
   }
 
   /** The result is valid until the application runs again. A new revision may drop variables. */
@@ -186,18 +239,22 @@ export class ConnectionCheck {
       matchers.set(summary, matches);
       return matches(values);
     };
-    return (records) => this.#findDifferences(records, isNewRevision, matchesSummary);
+    let hasSharedPaths = false;
+    return (records) => {
+      if (!hasSharedPaths && records.some(([, variables]) => variables.some((it) => it[3]))) {
+        hasSharedPaths = true;
+        this.#sharedPaths = runSteps(this.moduleCheck.listSharedObjects());
+      }
+      return this.#findDifferences(records, isNewRevision, matchesSummary);
+    };
   }
 
-  /** Compares only primitives, because other connections may have changed an object since the move. */
+  /** Compares a record of primitives after the activation, when a timer may have ended. */
   findLateDifferences(record: [Owner, ConnectionVariable[]], isNewRevision: boolean): Difference[] {
     return this.#findDifferences(
       [record],
       isNewRevision,
-      (values, summary) =>
-        values.size === 0 ||
-        [...values].some(isObject) ||
-        this.comparer.matchesSummary(values, summary),
+      (values, summary) => values.size === 0 || this.comparer.matchesSummary(values, summary),
     );
   }
 
@@ -216,10 +273,11 @@ export class ConnectionCheck {
     ConnectionScopes.readAll([...expected.keys()], isComplete);
     const differences: Difference[] = [];
     for (const [{ owner, variables }, entries] of expected) {
-      for (const [name, summary] of entries) {
+      for (const [name, summary, , isReference] of entries) {
         if (this.comparer.localNames.includes(name) || (isNewRevision && !variables.has(name)))
           continue;
-        if (matchesSummary(variables.get(name) ?? new Set(), summary)) continue;
+        const values = variables.get(name) ?? new Set();
+        if (matchesSummary(isReference ? this.#listPaths(values) : values, summary)) continue;
         differences.push([owner, describeDifference(name, owner.connection.description, owner)]);
       }
     }
@@ -233,22 +291,37 @@ export class ConnectionCheck {
   }
 
   #summarizeVariables(
-    { variables, scripts }: ConnectionScopes,
+    scopes: ConnectionScopes,
     summarize: (values: Set<unknown>, name: string) => Summary,
   ) {
-    const isSkipped = (value: unknown) =>
-      isObject(value) &&
-      (this.#movedObjects.has(value) ||
-        this.#sharedObjects.has(value) ||
-        this.comparer.skippedObjects.has(value));
     const entries: ConnectionVariable[] = [];
-    for (const [name, values] of variables) {
-      if (this.comparer.localNames.includes(name) || [...values].some(isSkipped)) continue;
-      const kind = this.comparer.findDisposableKind(scripts.get(name) ?? [], name, values);
+    for (const [name, values] of scopes.variables) {
+      if (this.comparer.localNames.includes(name)) continue;
+      const isShared = [...values].some((it) => this.#findPath(it) !== undefined);
+      if (isShared && scopes.countAssignments(name) === 0) continue;
+      const kind = this.#getDisposableKind(scopes, name);
       if (kind) this.comparer.addResetNotice(name, kind);
-      else entries.push([name, summarize(values, name), values.size]);
+      else if (!isShared) entries.push([name, summarize(values, name), values.size]);
+      else entries.push([name, summarize(this.#listPaths(values), name), values.size, true]);
     }
     return entries;
+  }
+
+  /** Returns undefined unless another check compares the contents of `value`, or none may. */
+  #findPath(value: unknown): string | undefined {
+    if (!isObject(value)) return;
+    return (
+      this.#sharedPaths.get(value) ?? (this.comparer.skippedObjects.has(value) ? "" : undefined)
+    );
+  }
+
+  #listPaths(values: Set<unknown>): Set<unknown> {
+    return new Set(Array.from(values, (it) => this.#findPath(it) ?? it));
+  }
+
+  #getDisposableKind({ variables, scripts }: ConnectionScopes, name: string) {
+    const values = variables.get(name) ?? [];
+    return this.comparer.findDisposableKind(scripts.get(name) ?? [], name, values);
   }
 
   #createScopes(owner: Owner, previous?: ConnectionScopes): ConnectionScopes {

@@ -7,9 +7,17 @@ import { types } from "node:util";
 import { crc32 } from "node:zlib";
 
 import { type Connection, OWNER, type Owned } from "../work/owner.js";
+import { getPromiseState } from "../work/setup-promises.js";
 import { getSource } from "./inspector.js";
 import type { Steps } from "./steps.js";
-import { getField, getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
+import {
+  getField,
+  getValueKind,
+  hasStaticPrivateFields,
+  isObject,
+  isProcessResource,
+  listFields,
+} from "./value-kinds.js";
 
 /** Below this length, a loop is faster than the call of `crc32`. */
 const MIN_NATIVE_LENGTH = 64;
@@ -41,10 +49,24 @@ export interface DigestOptions {
   findOwnerKey?(value: unknown): OwnerKey | undefined;
 }
 
+/** What two processes cannot compare by equality alone. Release 0.3.0 compares none of it. */
+export interface Details {
+  /** Their part of the digest's hash. */
+  hash: number;
+  /** That of the names of functions, and of the aborted signals. */
+  nameHash: number;
+  /** That of the texts of functions, which a new revision may edit. */
+  textHash: number;
+  /** The promises that input has settled. They must not be pending on the target. */
+  settledPaths: number[];
+  pendingPaths: number[];
+}
+
 export interface Digest {
   /** Undefined if there are over `maxValueCount` values. */
   hash?: number;
   valueCount: number;
+  details?: Details;
   /** For each connection, the part of `hash` from the entries and objects that refer to it. */
   ownerHashes: Map<OwnerKey, number>;
   /** With `findOwnerKey`, by path, the hash of each field or entry that refers to no connection. */
@@ -66,11 +88,12 @@ export function* digestValues(values: Iterable<unknown>, options: DigestOptions)
     nextStepCount = valueCount + VALUES_PER_STEP;
     yield;
   }
-  const { hash, valueCount, ownerHashes } = digester;
+  const { hash, valueCount, ownerHashes, details } = digester;
   const sharedHashes = options.findOwnerKey && digester.listSharedHashes();
   return {
-    hash: valueCount > maxValueCount ? undefined : hash,
+    hash: valueCount > maxValueCount ? undefined : (hash + (details?.hash ?? 0)) | 0,
     valueCount,
+    details,
     ownerHashes,
     sharedHashes,
   };
@@ -79,6 +102,7 @@ export function* digestValues(values: Iterable<unknown>, options: DigestOptions)
 class Digester {
   hash = 0;
   valueCount = 0;
+  details?: Details;
   readonly ownerHashes = new Map<OwnerKey, number>();
   /** The hash of the path on which each object was first reached. */
   #paths = new Map<unknown, number>();
@@ -130,6 +154,7 @@ class Digester {
   #addValue(value: unknown, path: number, ownerKey?: OwnerKey): undefined {
     const byteCount = typeof value === "string" ? Math.min(value.length, BYTES_PER_STEP) : 0;
     this.valueCount += 1 + countValues(byteCount);
+    if (isObject(value) || typeof value === "function") this.#addDetails(value, path);
     // A variable for a timer or a pool is empty until its first use.
     if (value === undefined || value === null || isProcessResource(value)) return;
     let text = describeLeaf(value) ?? this.#paths.get(value)?.toString();
@@ -140,6 +165,22 @@ class Digester {
     }
     text ??= "object";
     this.#addHash(path, hashText(path, text), this.options.findOwnerKey?.(value) ?? ownerKey);
+  }
+
+  #addDetails(value: object, path: number): void {
+    const promiseState = getPromiseState(value);
+    const name = typeof value === "function" ? getFunctionName(value) : describeSignal(value);
+    if (name === undefined && !promiseState) return;
+    this.details ??= { hash: 0, nameHash: 0, textHash: 0, settledPaths: [], pendingPaths: [] };
+    const { details } = this;
+    if (promiseState === "pending") return void details.pendingPaths.push(path);
+    if (promiseState) details.settledPaths.push(path);
+    const nameHash = name === undefined ? 0 : hashText(path, name);
+    const textHash = typeof value === "function" ? hashText(~path, getSource(value)) : 0;
+    details.nameHash = (details.nameHash + nameHash) | 0;
+    details.textHash = (details.textHash + textHash) | 0;
+    const promiseHash = promiseState ? hashText(path, promiseState) : 0;
+    details.hash = (details.hash + nameHash + textHash + promiseHash) | 0;
   }
 
   #addHash(path: number, hash: number, ownerKey?: OwnerKey): void {
@@ -252,8 +293,8 @@ function describeLeaf(value: unknown): string | undefined {
     return `${value.length} ${value.slice(0, BYTES_PER_STEP / 2)}${value.slice(-BYTES_PER_STEP / 2)}`;
   }
   if (typeof value === "function") {
-    const hasStaticFields = !types.isProxy(value) && Object.keys(value).length > 0;
-    return hasStaticFields && getSource(value).startsWith("class") ? undefined : "function";
+    if (types.isProxy(value) || !getSource(value).startsWith("class")) return "function";
+    return Object.keys(value).length > 0 || hasStaticPrivateFields(value) ? undefined : "function";
   }
   if (!isObject(value)) return String(value);
   const kind = getValueKind(value);
@@ -263,6 +304,19 @@ function describeLeaf(value: unknown): string | undefined {
   if (value instanceof StringDecoder) return `decoder ${Reflect.get(value, "lastNeed")}`;
   if (value instanceof Hash) return describeHash(value);
   return value instanceof URL || value instanceof URLSearchParams ? `url ${value}` : kind;
+}
+
+function getFunctionName(value: object): string {
+  const name = types.isProxy(value) ? "" : getField(value, "name");
+  return typeof name === "string" ? name : "";
+}
+
+function describeSignal(value: object): string | undefined {
+  if (types.isProxy(value)) return;
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === AbortController.prototype)
+    return describeSignal((value as AbortController).signal);
+  if (prototype === AbortSignal.prototype && (value as AbortSignal).aborted) return "aborted";
 }
 
 function describeHash(hash: Hash): string {

@@ -87,6 +87,10 @@ export function findInstances(prototype: object): object[] {
   });
 }
 
+export function collectGarbage(): void {
+  findInstances({});
+}
+
 export function findScript(file: string): Script | undefined {
   const fileUrl = file.startsWith("/") ? pathToFileURL(file).href : file;
   return [...scripts.values()].find(({ url }) => url === fileUrl || url === file);

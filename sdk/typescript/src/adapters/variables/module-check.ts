@@ -10,6 +10,7 @@ import {
   MAX_ENTRY_COUNT,
   MAX_SMALL_VALUE_COUNT,
   type Summary,
+  summarizeDigest,
 } from "./comparer.js";
 import { countEntries, type Digest, getSocketKey, type OwnerKey } from "./digest.js";
 import { classifyName } from "./disposable.js";
@@ -50,6 +51,8 @@ interface Table {
 export class ModuleCheck {
   /** The prototypes of the objects that the latest scan has reached. */
   readonly scannedPrototypes = new Set<unknown>();
+  /** The variable that the scan is reading. */
+  scanningName?: string;
   /** The names of the variables that the application's hooks move, or that are declared as local. */
   #skippedNames: Set<string>;
 
@@ -77,7 +80,10 @@ export class ModuleCheck {
   /** Counts what `initialize` sets as initial values, because each process calls it. */
   async runInitializer(initialize: () => unknown, hook: unknown): Promise<void> {
     const hashSmallValue = (name: string, values: Set<unknown>) =>
-      this.#largeNames.has(name) ? undefined : this.comparer.summarizeValues(values)[0];
+      this.#largeNames.has(name)
+        ? undefined
+        : runSteps(this.comparer.digestValues(values, { maxValueCount: MAX_SMALL_VALUE_COUNT }))
+            .hash;
     const initialNames = [...this.#readVariables()].flatMap(([name, values]) =>
       !this.#largeNames.has(name) && hashSmallValue(name, values) === this.#initialHashes.get(name)
         ? [name]
@@ -118,6 +124,7 @@ export class ModuleCheck {
         if (this.#disposableNames.has(name) || this.#scanResults.get(name)?.hash !== undefined)
           continue;
         if (classifyName(name) === "cache" && this.#checkDisposable(name, values)) continue;
+        this.scanningName = name;
         const options = { maxValueCount, findOwnerKey, visitObject };
         const digest = yield* this.comparer.digestValues(values, options);
         const isChanged = this.#isChanged(name, digest);
@@ -128,33 +135,38 @@ export class ModuleCheck {
     }
     for (const table of this.#tables.values()) {
       if (this.#disposableNames.has(table.name)) continue;
+      this.scanningName = table.name;
       if ((yield* this.#digestTable(table)) === table.hash) continue;
       if (!this.#checkDisposable(table.name, [table.object]))
         this.#changedTableNames.add(table.name);
     }
   }
 
-  /** Lists the module's objects, and the entries of those that move by other means. */
-  *listSharedObjects(): Steps<[shared: WeakSet<object>, moved: WeakSet<object>]> {
-    const [shared, moved] = [new WeakSet<object>(), new WeakSet<object>()];
-    for (const [name, values] of this.modules.readVariables()) {
+  /** Returns the path of each module object, and of each entry of those that move by other means. */
+  *listSharedObjects(): Steps<WeakMap<object, string>> {
+    const paths = new WeakMap<object, string>();
+    const addPath = (value: unknown, path: string) =>
+      isObject(value) && !paths.has(value) && paths.set(value, path);
+    const variables = [...this.modules.readVariables()].sort(([a], [b]) => (a < b ? -1 : 1));
+    for (const [name, values] of variables) {
       for (const value of values) {
         if (!isData(value)) continue;
-        shared.add(value);
+        addPath(value, name);
         if (!this.#skippedNames.has(name)) continue;
-        const fields = Symbol.iterator in value ? [] : listFields(value).map(([, it]) => it);
-        for (const registry of [value, ...fields].filter(isData)) {
-          moved.add(registry);
+        const fields = Symbol.iterator in value ? [] : listFields(value);
+        for (const [field, registry] of [["", value], ...fields] as [string, unknown][]) {
+          if (!isData(registry)) continue;
+          addPath(registry, `${name}.${field}`);
           const isCollection =
             registry instanceof Map || registry instanceof Set || Array.isArray(registry);
-          for (const entry of isCollection ? registry.values() : []) {
-            if (isObject(entry)) moved.add(entry);
+          for (const [key, entry] of isCollection ? registry.entries() : []) {
+            addPath(entry, `${name}.${field}[${isObject(key) ? getSocketKey(key) : String(key)}]`);
             yield;
           }
         }
       }
     }
-    return [shared, moved];
+    return paths;
   }
 
   /** Digests the small variables, the changed ones, and some of the others. */
@@ -194,7 +206,7 @@ export class ModuleCheck {
       if (!this.#isChanged(name, digest) || this.#checkDisposable(name, values)) continue;
       const { ownerHashes, sharedHashes } = digest.hash === undefined ? result : digest;
       const record: ModuleVariable = isForced ? { name, ownerHashes, sharedHashes } : { name };
-      if (digest.hash !== undefined) record.summary = [digest.hash, digest.valueCount];
+      if (digest.hash !== undefined) record.summary = summarizeDigest(digest);
       records.push(record);
     }
     return records;
@@ -223,7 +235,9 @@ export class ModuleCheck {
       const owners = this.#listDifferingOwners(values, record).flatMap(
         (key) => getOwner(key) ?? [],
       );
-      const affectsAll = owners.length === 0 && this.comparer.affectsConnections(name);
+      const affectsAll =
+        owners.length === 0 &&
+        (this.modules.frameworkNames.has(name) || this.comparer.affectsConnections(name));
       differences.push([undefined, cause, affectsAll]);
       for (const owner of owners) differences.push([owner, cause]);
     }

@@ -46,6 +46,8 @@ interface ScopeGroup {
 export class ModuleScopes {
   /** By the name of a variable. */
   readonly scripts = new Map<string, Set<Script>>();
+  /** The variables that are properties on the framework's objects. */
+  readonly frameworkNames = new Set<string>();
   /** The text of all the application's modules. */
   readonly source: string;
   /** The hash of that text, in any order of the modules. */
@@ -53,6 +55,8 @@ export class ModuleScopes {
   /** Of any origin. */
   #initialFunctions: WeakSet<object>;
   #applicationFunctions = new WeakSet<object>();
+  /** By name, the texts of the functions and methods. */
+  #functionSources = new Map<string, Set<string>>();
   #locations = new Set<string>();
   /** By `getScopeKey`. */
   #groups = new Map<string, ScopeGroup>();
@@ -65,7 +69,7 @@ export class ModuleScopes {
   #assignedFields: Set<string>;
   #sessionStores: Set<object>;
 
-  constructor() {
+  constructor(private readonly listFrameworkProperties: () => Map<string, unknown>) {
     const objects = findInstances(Object.prototype).filter((it) => !types.isProxy(it));
     this.#initialFunctions = new WeakSet(objects.filter((it) => typeof it === "function"));
     this.#sessionStores = findSessionStores(objects);
@@ -76,6 +80,7 @@ export class ModuleScopes {
       const { script, location } = closure;
       this.#applicationFunctions.add(callback);
       this.#locations.add(location);
+      addValue(this.#functionSources, `${getField(callback, "name")}`, getSource(callback));
       closure.scopes.forEach((scope, index) => {
         const candidateKey = `${location} ${index}`;
         const group = candidates.get(candidateKey) ?? { script, index, functions: [], scopes: [] };
@@ -186,8 +191,22 @@ export class ModuleScopes {
         }
       }
     }
+    for (const [name, value] of this.listFrameworkProperties()) {
+      this.frameworkNames.add(name);
+      addValue(variables, name, value);
+    }
     if (this.#sessionStores.size > 0) variables.set(SESSION_STORE_NAME, this.#sessionStores);
     return new Map([...variables, ...this.#receivers]);
+  }
+
+  /** Returns the texts of `functions`, and of all functions and methods that they may call. */
+  listReachableSources(functions: unknown[]): string[] {
+    const sources = new Set(functions.filter((it) => typeof it === "function").map(getSource));
+    for (const source of sources) {
+      for (const name of new Set(source.match(/#?[\p{ID_Continue}$]+/gu)))
+        for (const callee of this.#functionSources.get(name) ?? []) sources.add(callee);
+    }
+    return [...sources];
   }
 
   /** Returns the names that `functions` use, directly or through the module's other functions. */
@@ -238,6 +257,6 @@ function getInheritedField(value: unknown, field: string): unknown {
   return getField(value, field) ?? getInheritedField(Object.getPrototypeOf(value), field);
 }
 
-function getScopeKey({ location }: Closure, { description, object }: Scope): string {
+export function getScopeKey({ location }: Closure, { description, object }: Scope): string {
   return `${location.split(":")[0]} ${description} ${Object.keys(object)}`;
 }

@@ -6,16 +6,20 @@ const NAME = String.raw`(?<![\p{ID_Continue}$]|[^.]\.)[\p{ID_Start}$_][\p{ID_Con
 const NAMES = new RegExp(NAME, "gu");
 const PROPERTY_KEYS = /[{,]\s*[\w$]+\s*:/g;
 export const ASSIGNMENT_OPERATOR = String.raw`(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--`;
-const ASSIGNMENTS = new RegExp(
+const REASSIGNMENTS = new RegExp(
   [
-    String.raw`\b(?:let|var)\b[^;=]*`,
-    String.raw`(?<!\bconst )${NAME}(?=\s*(?:${ASSIGNMENT_OPERATOR}))`,
+    String.raw`(?<!\b(?:const|let) )${NAME}(?=\s*(?:${ASSIGNMENT_OPERATOR}))`,
     String.raw`(?:\+\+|--)${NAME}(?![.[\p{ID_Continue}$])`,
+    String.raw`(?<=\bfor ?\()${NAME}(?= (?:of|in) )`,
     // Destructuring without a declaration.
     String.raw`(?:^|[;{(>])[ \t]*[[{][^;=\n]*[\]}](?=\s*=[^=>])`,
   ].join("|"),
   "gmu",
 );
+const ASSIGNMENTS = new RegExp(String.raw`\b(?:let|var)\b[^;=]*|${REASSIGNMENTS.source}`, "gmu");
+/** The end of an arrow function's parameters, or those of a function or method. */
+const FUNCTION_HEADS =
+  /=>\s*|(?<![\w$])(?!(?:if|for|while|switch|catch|await)\b)[\w$]+\s*\((?:[^()]|\([^()]*\))*\)\s*(?=\{)/g;
 
 export const MUTATING_CALL = String.raw`\.(?:push|unshift|pop|shift|splice|add|set|delete|clear)\(`;
 const FIELD_ASSIGNMENTS = new RegExp(
@@ -42,16 +46,54 @@ export function listUsedNames(source: string): string[] {
   return source.replace(PROPERTY_KEYS, " ").match(NAMES) ?? [];
 }
 
-/** By source text, so its size is bounded by the program's. */
-const functionNames = new Map<string, { usedNames: string[]; assignedNames: string[] }>();
+type NameCounts = Map<string, number>;
 
-export function analyzeFunction(source: string): { usedNames: string[]; assignedNames: string[] } {
+interface FunctionNames {
+  usedNames: string[];
+  /** How often the function itself, without those in it, assigns each variable. */
+  assignmentCounts: NameCounts;
+}
+
+/** By source text, so its size is bounded by the program's. */
+const functionNames = new Map<string, FunctionNames>();
+const scriptAssignmentCounts = new WeakMap<Script, NameCounts>();
+
+export function analyzeFunction(source: string): FunctionNames {
   const names = functionNames.get(source) ?? {
     usedNames: listUsedNames(source),
-    assignedNames: source.match(ASSIGNMENTS)?.flatMap(listUsedNames) ?? [],
+    assignmentCounts: countAssignments(removeInnerFunctions(source)),
   };
   functionNames.set(source, names);
   return names;
+}
+
+/** Returns how often `script` assigns a variable `name` outside its declaration. */
+export function getAssignmentCount(script: Script, name: string): number {
+  const counts = scriptAssignmentCounts.get(script) ?? countAssignments(script.source);
+  scriptAssignmentCounts.set(script, counts);
+  return counts.get(name) ?? 0;
+}
+
+function countAssignments(source: string): NameCounts {
+  const counts: NameCounts = new Map();
+  for (const name of source.match(REASSIGNMENTS)?.flatMap(listUsedNames) ?? [])
+    counts.set(name, (counts.get(name) ?? 0) + 1);
+  return counts;
+}
+
+function removeInnerFunctions(source: string): string {
+  let [text, endIndex] = ["", 0];
+  for (const match of [...source.matchAll(FUNCTION_HEADS)].slice(1)) {
+    if (match.index < endIndex) continue;
+    const bodyIndex = match.index + match[0].length;
+    text += source.slice(endIndex, match.index);
+    const body =
+      source[bodyIndex] === "{"
+        ? `{${readExpression(source, bodyIndex + 1, "")}}`
+        : readExpression(source, bodyIndex, ";");
+    endIndex = bodyIndex + body.length;
+  }
+  return text + source.slice(endIndex);
 }
 
 /** Returns the fields that `source` assigns to or changes, each as "variable.field". */

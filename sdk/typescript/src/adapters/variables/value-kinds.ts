@@ -33,6 +33,7 @@ const classes = new WeakMap<object, ClassInfo>([
 /** A lazy getter replaces itself by its result, which is no change of state. */
 const getterKeys = new WeakMap<object, Set<string>>();
 const packageData = new WeakSet<object>();
+const staticFieldResults = new WeakMap<object, boolean>();
 
 export function getValueKind(value: object): ValueKind {
   const info = getClassInfo(value);
@@ -53,6 +54,16 @@ export function isApplicationData(value: object): boolean {
 
 export function hasPrivateFields(value: object): boolean {
   return getClassInfo(value).hasPrivateFields ?? false;
+}
+
+/** A package's static fields are its own counters and caches. */
+export function hasStaticPrivateFields(ownClass: object): boolean {
+  const result =
+    staticFieldResults.get(ownClass) ??
+    (/\bstatic\s+#[\w$]+\s*[^\w$\s(]/.test(getSource(ownClass)) &&
+      readClosures([ownClass])[0].script.origin === "application");
+  staticFieldResults.set(ownClass, result);
+  return result;
 }
 
 export function registerDataClass(prototype: object): void {
@@ -76,7 +87,10 @@ export function listFields(
       getterKeys.set(object, (getterKeys.get(object) ?? new Set<string>()).add(key));
     else if (!skippedKeys?.has(key)) fields.push([key, descriptor?.value]);
   }
-  if (typeof object === "function") return fields;
+  if (typeof object === "function") {
+    const isRead = includesPrivateFields && hasStaticPrivateFields(object);
+    return isRead ? [...fields, ...readPrivateFields(object)] : fields;
+  }
   const { kind, hasPrivateFields } = getClassInfo(object);
   const privateFields = hasPrivateFields && includesPrivateFields ? readPrivateFields(object) : [];
   if (kind !== "package") return hasPrivateFields ? [...fields, ...privateFields] : fields;

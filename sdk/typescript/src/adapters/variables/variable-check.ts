@@ -4,8 +4,10 @@
  * everything ahead of the pause, which reads again what may have changed. See journal/node-variables.md.
  */
 
+import { MoveRefusedError } from "../../holds.js";
 import type { MoveInfo } from "../../service.js";
 import type { Owner } from "../work/owner.js";
+import { type CallEffects, findCallEffects } from "./call-effects.js";
 import { Comparer, type Difference } from "./comparer.js";
 import {
   CONNECTIONS_PER_BATCH,
@@ -27,7 +29,7 @@ const CONNECTION_TIMEOUT_MS = 9000;
 const SAMPLE_TIMEOUT_MS = 1000;
 /** The target compares connections until its restore and the source's reading have taken this long. */
 const COMPARISON_BUDGET_MS = 400;
-/** How long the target then compares at its activation, while clients still wait. */
+/** At its activation it compares all captured objects, and primitives until this time has passed. */
 const ACTIVATION_BUDGET_MS = 500;
 
 export interface VariablesRecord {
@@ -44,12 +46,15 @@ export interface VariablesRecord {
 
 export class VariableCheck {
   #comparer: Comparer;
+  #modules: ModuleScopes;
+  /** The variables that refer to `state`. */
+  #stateNames: string[];
   #moduleCheck: ModuleCheck;
   #connectionCheck: ConnectionCheck;
   readonly sourceKey: number;
   /**
-   * Compares the connections for which the latest `findDifferences` has had no time. Those beyond
-   * `ACTIVATION_BUDGET_MS` follow in slices, each before its first input at the latest.
+   * Compares the connections for which the latest `findDifferences` has had no time. Primitives beyond
+   * `ACTIVATION_BUDGET_MS` follow in slices, each before its connection's first input at the latest.
    */
   findRemainingDifferences?: (handleLateDifference: (it: Difference) => void) => Difference[];
 
@@ -58,9 +63,14 @@ export class VariableCheck {
     snapshotHooks: unknown[],
     localNames: string[],
     listOwners: () => Owner[],
+    listFrameworkProperties: () => Map<string, unknown>,
   ) {
-    const modules = new ModuleScopes();
+    const modules = new ModuleScopes(listFrameworkProperties);
+    this.#modules = modules;
     this.sourceKey = modules.sourceKey;
+    this.#stateNames = [...modules.readVariables()]
+      .filter(([, values]) => state && values.has(state))
+      .map(([name]) => name);
     recordInitialObjects(modules.readVariables(), modules.findUsedNames(snapshotHooks), state);
     this.#comparer = new Comparer(modules.source, localNames, listOwners);
     if (state) this.#comparer.skippedObjects.add(state);
@@ -75,21 +85,25 @@ export class VariableCheck {
     return this.#moduleCheck.runInitializer(initialize, hook);
   }
 
+  findCallEffects(functions: unknown[]): CallEffects {
+    return findCallEffects(functions, this.#modules, this.#comparer.localNames, this.#stateNames);
+  }
+
   async scanVariables({ isForced, signal }: MoveInfo): Promise<void> {
     await this.#moduleCheck.waitForInitialValues();
     this.#comparer.forgetMove();
-    const runScan = async (subject: string, steps: Steps, timeoutMs: number) => {
-      if (await runInSlices(steps, timeoutMs, signal)) return;
-      this.#comparer.notices.add(`has not finished the scan of ${subject} in ${timeoutMs} ms`);
-    };
     const deadline = performance.now() + CONNECTION_TIMEOUT_MS;
-    await runScan("modules", this.#moduleCheck.scanVariables(isForced), MODULE_TIMEOUT_MS);
-    await runScan(
-      "connections",
-      this.#connectionCheck.scanConnections(),
-      deadline - performance.now(),
-    );
-    await runScan("samples", this.#connectionCheck.chooseSample(), SAMPLE_TIMEOUT_MS);
+    if (
+      !(await runInSlices(this.#moduleCheck.scanVariables(isForced), MODULE_TIMEOUT_MS, signal))
+    ) {
+      const cause = `the variable "${this.#moduleCheck.scanningName}" is too large to compare in ${MODULE_TIMEOUT_MS} ms`;
+      if (!isForced) throw new MoveRefusedError(`${cause}; list it in the option localVariables`);
+      this.#comparer.notices.add(`has not scanned all modules, as ${cause}`);
+    }
+    // The pause reads the connections that this has not reached. The sample only orders them.
+    const steps = this.#connectionCheck.scanConnections();
+    await runInSlices(steps, deadline - performance.now(), signal);
+    await runInSlices(this.#connectionCheck.chooseSample(), SAMPLE_TIMEOUT_MS, signal);
   }
 
   findUnreadableVariable(owner: Owner): string | undefined {
@@ -104,7 +118,7 @@ export class VariableCheck {
   snapshotVariables(isForced: boolean): VariablesRecord {
     const startTime = performance.now();
     const modules = this.#moduleCheck.snapshotVariables(isForced);
-    const connections = this.#connectionCheck.snapshotConnections();
+    const connections = this.#connectionCheck.snapshotConnections(isForced);
     return {
       modules,
       remainingConnections: connections.splice(CONNECTIONS_PER_BATCH),
@@ -124,6 +138,7 @@ export class VariableCheck {
     const { modules, connections, remainingConnections = [], durationMs } = record;
     const deadline = restoreTime + COMPARISON_BUDGET_MS - (durationMs ?? 0);
     const getOwner = createOwnerIndex(owners);
+    this.#comparer.isEdited = isNewRevision || record.sourceKey !== this.sourceKey;
     // Release 0.3.0 sends no duration, and the values of its scan, which may be outdated.
     const isCurrent = durationMs !== undefined;
     const records = resolveOwners([...connections, ...remainingConnections], getOwner);
@@ -147,9 +162,11 @@ export class VariableCheck {
       );
     this.findRemainingDifferences = (handleLateDifference) => {
       const endTime = performance.now() + ACTIVATION_BUDGET_MS;
-      const found = compareUntil(() => performance.now() > endTime);
-      if (records.length > 0)
-        record.notices.push(`compares no captured objects of ${records.length} connections`);
+      // Any connection's input can change an object.
+      const primitiveKeys = new Set(remainingConnections.flatMap((it) => (it[2] ? [it[0]] : [])));
+      const canWait = ([owner]: [Owner, unknown]) => primitiveKeys.has(owner.connection.key);
+      records.sort((left, right) => Number(canWait(left)) - Number(canWait(right)));
+      const found = compareUntil(() => canWait(records[0]) && performance.now() > endTime);
       for (const [owner, variables] of records) {
         owner.checkBeforeInput = () => {
           owner.checkBeforeInput = undefined;

@@ -21,6 +21,24 @@ export function listCallers(
   });
 }
 
+/** It is much faster than `listCallers`, because V8 formats the stack only for `readFrames`. */
+export function recordStack(maxFrameCount: number): Error {
+  const { stackTraceLimit } = Error;
+  Error.stackTraceLimit = maxFrameCount;
+  const error = new Error();
+  Error.stackTraceLimit = stackTraceLimit;
+  return error;
+}
+
+/** Returns the frames of a result of `recordStack`. */
+export function readFrames(error: Error): NodeJS.CallSite[] {
+  const { prepareStackTrace } = Error;
+  Error.prepareStackTrace = (_, frames) => frames;
+  const frames: unknown = error.stack;
+  Error.prepareStackTrace = prepareStackTrace;
+  return Array.isArray(frames) ? frames : [];
+}
+
 export function isInApplication(caller?: NodeJS.CallSite): boolean {
   return getFileOrigin(caller?.getFileName() ?? "") === "application";
 }

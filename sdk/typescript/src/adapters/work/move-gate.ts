@@ -5,6 +5,7 @@ import { setImmediate } from "node:timers/promises";
 import { waitForBlockers } from "../../awaiting.js";
 import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
 import type { MoveInfo } from "../../service.js";
+import { verifyContinuations } from "./continuations.js";
 import { describeOperation, type Operation, type PendingWork } from "./pending-work.js";
 
 /** How long the pause of a forced move waits for work, unless a listener that does not block runs. */
@@ -46,6 +47,7 @@ export class MoveGate {
     const { work } = this;
     // The frameworks handle input a few ticks after its arrival.
     await setImmediate();
+    await this.#verifyOldPromises();
     const startTime = performance.now();
     const timers = work.listExpiringTimers(BLOCKING_AGE_MS);
     const listBlockers = () =>
@@ -63,8 +65,14 @@ export class MoveGate {
       return isWaiting || undefined;
     };
     await waitForBlockers(findWork, BLOCKING_AGE_MS, signal);
+    await this.#verifyOldPromises();
     const cause = describeBlockers(listBlockers());
     if (cause && !isForced) throw new MoveRefusedError(cause);
+  }
+
+  #verifyOldPromises(): Promise<void> {
+    this.work.listPromiseOwners(performance.now() - BLOCKING_AGE_MS);
+    return verifyContinuations(this.work);
   }
 
   /** Returns whether a listener has yet to finish. */

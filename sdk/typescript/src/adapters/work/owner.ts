@@ -50,6 +50,9 @@ export class Owner {
   hasInput = false;
   /** The messages that this process has delivered. */
   inputCount = 0;
+  /** The calls of its listeners, and those of them whose promise is pending. */
+  listenerCallCount = 0;
+  runningListenerCount = 0;
   /** After a move, closes the connection if it has lost a variable. */
   checkBeforeInput?: () => void;
   hasLostState = false;

@@ -7,6 +7,7 @@ import { BLOCKING_AGE_MS } from "../../holds.js";
 import type { InstanceState } from "../../state.js";
 import { findReferent } from "../variables/delayed-calls.js";
 import { addValue } from "../variables/module-scopes.js";
+import { listContinuations, listWaitingOwners, retainContinuation } from "./continuations.js";
 import { listListenerFeeds } from "./feed-listeners.js";
 import { ignoreCurrentInput, listSocketFeeds } from "./feed-sockets.js";
 import { NATIVE_KEY } from "./function-key.js";
@@ -95,13 +96,19 @@ export class PendingWork {
     owner: Owner,
     kind: OperationKind = "task",
   ): void {
+    owner.listenerCallCount++;
     try {
       const result = owner.callFunction(listener, self, values, kind === "setup");
       if (!isPending(result)) return;
       const description = `a listener of ${JSON.stringify(String(name).slice(0, 64))}`;
       const endOperation = this.startOperation(owner, description, kind);
-      result.then(endOperation, (error) => {
+      const endCall = () => {
+        owner.runningListenerCount--;
         endOperation();
+      };
+      owner.runningListenerCount++;
+      result.then(endCall, (error) => {
+        endCall();
         handleListenerError(name, error, owner);
       });
     } catch (error) {
@@ -145,6 +152,7 @@ export class PendingWork {
     return [
       ...this.#operations,
       ...listPendingIo(this),
+      ...listContinuations(this),
       ...this.#listQueries(),
       ...this.#listFeeds(),
     ].filter((operation) => {
@@ -264,35 +272,42 @@ export class PendingWork {
 
   /**
    * Returns the owners of the promises from before `time` that no listener has returned. A promise
-   * may never settle, so one that is older than `BLOCKING_AGE_MS` is forgotten, unless it awaits a query.
+   * may never settle, so one that is older than `BLOCKING_AGE_MS` is omitted, unless it awaits a query.
+   * `verifyContinuations` then decides whether it blocks moves.
    */
   listPromiseOwners(time = Infinity): Set<Owner> {
     const staleTime = performance.now() - BLOCKING_AGE_MS;
     const owners = new Set<Owner>();
     const isQuery = createQueryMatcher();
-    for (const [id, { owner, startTime }] of pendingPromises) {
+    for (const [id, { owner, startTime, continuation }] of pendingPromises) {
       if (startTime > time) break;
       if (owner.work !== this || (owner.inputPromiseId === id && !owner.isClosed)) continue;
       const isAwaited = !owner.inputPromiseId && !owner.isRestartable;
       if (startTime < staleTime && !isQuery(owner, startTime)) {
         pendingPromises.delete(id);
-        this.#hasStalePromises ||= isAwaited && !owner.hasIterator;
+        if (!isAwaited || owner.hasIterator) continue;
+        this.#hasStalePromises = true;
+        if (continuation) retainContinuation(id, continuation, startTime);
       } else if (isAwaited) owners.add(owner);
     }
     return owners;
   }
 
-  /** Returns the pending promises as operations, if the application's promises do settle. */
+  /** Returns the pending promises as operations, except those of a kind that may never settle. */
   listPromiseOperations(knownOperations: Operation[]): Operation[] {
     const owners = this.listPromiseOwners();
     for (const { owner } of knownOperations) owners.delete(owner);
-    if (this.#hasStalePromises) return [];
-    return [...owners].map((owner) => ({
-      owner,
-      description: "a promise",
-      kind: "task",
-      startTime: 0,
-    }));
+    const waitingOwners = this.#hasStalePromises
+      ? listWaitingOwners(this, pendingPromises.values())
+      : owners;
+    return [...owners]
+      .filter((it) => waitingOwners.has(it))
+      .map((owner) => ({
+        owner,
+        description: "a promise",
+        kind: "task",
+        startTime: 0,
+      }));
   }
 
   #listFeeds(): Operation[] {

@@ -5,6 +5,7 @@ import { createHook, executionAsyncId, executionAsyncResource } from "node:async
 import { getFileOrigin } from "../origin.js";
 import { getSource } from "../variables/inspector.js";
 import { describeCaller, isInApplication, listCallers } from "./callers.js";
+import { type Continuation, createContinuation, oldContinuations } from "./continuations.js";
 import { observeFeedListeners } from "./feed-listeners.js";
 import { countRequest, observeReads } from "./feed-sockets.js";
 import { getFunctionKey, NATIVE_KEY } from "./function-key.js";
@@ -18,6 +19,8 @@ import {
   type Owner,
 } from "./owner.js";
 import { observeWrites, trackWrite } from "./queries.js";
+import { isStarting, withholdConsumer } from "./queue-consumers.js";
+import { recordSettlement, trackSetupPromise } from "./setup-promises.js";
 import { inspectCommand } from "./subscribers.js";
 import { extendLineage, inheritLineage, recordResolution } from "./timer-lineage.js";
 import { type InternalTimeout, TrackedTimer } from "./timers.js";
@@ -35,7 +38,10 @@ const MIN_PURGE_COUNT = 1024;
 const MAX_WOKEN_TIMER_MS = 400;
 
 /** By asynchronous id, oldest first. */
-export const pendingPromises = new Map<number, { owner: Owner; startTime: number }>();
+export const pendingPromises = new Map<
+  number,
+  { owner: Owner; startTime: number; continuation?: Continuation }
+>();
 const timers = new Map<InternalTimeout, TrackedTimer>();
 /** By the key of a callback, where the application first started a timer with it. */
 const applicationLocations = new Map<number, string>();
@@ -60,6 +66,7 @@ if (process.env.SPLICE_SIDECAR_SOCKET) {
   observeResources();
   observeWrites((socket, chunk) => {
     inspectCommand(socket, chunk);
+    withholdConsumer(socket, chunk);
     countRequest(socket);
   });
   observeReads();
@@ -73,17 +80,27 @@ export function listPendingTimers(): Iterable<TrackedTimer> {
   return timers.values();
 }
 
-function handleResource(id: number, type: string, _: number, resource: Owned): void {
+function handleResource(id: number, type: string, triggerId: number, resource: Owned): void {
   const owner = getCurrentOwner();
   if (isBackground(owner)) inheritLineage(resource, type);
   if (type === "Timeout") trackTimer(resource as InternalTimeout, owner);
+  // Only the promise of an `await` or `then` has another trigger.
+  const hasParent = type === "PROMISE" && triggerId !== executionAsyncId();
+  if (type === "PROMISE" && !hasParent) {
+    const isOfSetup = owner ? owner.inputCount === 0 && descendsFromSetup() : isStarting();
+    if (isOfSetup) trackSetupPromise(id, resource);
+  }
   if (!owner) return;
   resource[OWNER] = owner;
   if (owner === owner.work.backgroundOwner) return;
   if (type !== "Timeout" && descendsFromSetup()) resource[IS_OF_SETUP] = true;
   if (type !== "PROMISE") return void trackIo(id, type, resource, owner, isCalledByApplication);
   if (owner.inputPromiseId && owner.inputTaskId === executionAsyncId()) return;
-  pendingPromises.set(id, { owner, startTime: performance.now() });
+  // The target repeats those of a setup.
+  const isContinuation = hasParent && owner !== owner.work.serviceOwner && !resource[IS_OF_SETUP];
+  const startTime = performance.now();
+  const continuation = isContinuation ? createContinuation(resource, startTime) : undefined;
+  pendingPromises.set(id, { owner, startTime, continuation });
   if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput(owner, id)) {
     owner.inputPromiseId = id;
     owner.firstInputPromiseId ??= id;
@@ -96,10 +113,17 @@ function isBackground(owner?: Owner): boolean {
   return !owner || owner === owner.work.backgroundOwner;
 }
 
+function isHandlingInput(): boolean {
+  const owner = getCurrentOwner();
+  if (!owner || isBackground(owner) || owner === owner.work.serviceOwner) return false;
+  return !descendsFromSetup();
+}
+
 function handleResolution(id: number): void {
   recordResolution(id);
+  recordSettlement(id, isHandlingInput);
   const owner = pendingPromises.get(id)?.owner;
-  if (!owner) return;
+  if (!owner) return void oldContinuations.delete(id);
   pendingPromises.delete(id);
   if (owner.isRestartable && (getCurrentOwner() ?? findTimerOwner(owner)) !== owner)
     owner.wakeTime = performance.now();

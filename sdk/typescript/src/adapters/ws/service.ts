@@ -6,8 +6,9 @@ import type { IncomingMessage, Server } from "node:http";
 import type { WebSocket, WebSocketServer } from "ws";
 
 import { runInNewScope } from "../../async-scope.js";
+import { waitForBlockers } from "../../awaiting.js";
 import type { Context } from "../../context.js";
-import type { CloseReason, HttpRequest } from "../../service.js";
+import type { CloseReason, HttpRequest, MoveInfo } from "../../service.js";
 import { type AdapterOptions, AdapterService } from "../adapter-service.js";
 import { HttpConnection, type RequestRecord } from "../http-connection.js";
 import { emitRequest } from "../http-requests.js";
@@ -21,6 +22,9 @@ import { MovableWebSocket } from "./websocket.js";
 /** The source of a callback of `handleUpgrade` that only sets the socket's properties, and emits. */
 const EMITTING_CALLBACK =
   /^(?:function ?\w*)? ?\(?(\w+)[\w, ]*\)?\s*(?:=>)?\s*\{?(?:\s*\1\.\w+ ?=[^;()\n]*;?)*\s*[\w.]+\.emit\([^()]*\)[;\s}]*$/;
+
+/** How long a move waits for the clients that have yet to answer a Close frame. */
+const CLOSE_ANSWER_TIMEOUT_MS = 500;
 
 interface SocketPart {
   /** Undefined if only a replay of the upgrade finds the socket's server and handlers. */
@@ -56,6 +60,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
   #upgradedSocket?: MovableWebSocket;
   /** The socket of the latest "connection" event, unless a target could not repeat its arguments. */
   #emittedSocket?: unknown;
+  #isPaused = false;
 
   constructor(
     context: Context,
@@ -83,6 +88,31 @@ export class WebSocketService extends AdapterService<SocketProperties> {
 
   handleClose(stream: number, reason: CloseReason): void {
     this.#entries.get(stream)?.socket._handleClose(reason);
+  }
+
+  override async handleDrain(move: MoveInfo): Promise<void> {
+    await super.handleDrain(move);
+    const sockets = this.#listClosingSockets();
+    const findSocket = () => sockets.find((it) => it._isAwaitingClose);
+    await waitForBlockers(findSocket, CLOSE_ANSWER_TIMEOUT_MS, move.signal);
+  }
+
+  /** A target's connection listener would take a rejected or expelled client for a member. */
+  override isBusy(isBeforeCut?: boolean): boolean {
+    if (super.isBusy(isBeforeCut)) return true;
+    const sockets = this.#isPaused ? this.#listClosingSockets() : [];
+    for (const socket of sockets) runInNewScope(() => socket._abandonHandshake());
+    return sockets.length > 0;
+  }
+
+  override handleFreeze(move: MoveInfo): void {
+    this.#isPaused = true;
+    super.handleFreeze(move);
+  }
+
+  override handleAbort(): void {
+    this.#isPaused = false;
+    super.handleAbort();
   }
 
   protected getWindow(stream: number): SendWindow | undefined {
@@ -190,6 +220,11 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       if (problem) recovery.addFailure(owner.connection, problem);
     });
     emitRequest(this.httpServer, "upgrade", connection);
+  }
+
+  #listClosingSockets(): MovableWebSocket[] {
+    const sockets = Array.from(this.#entries.values(), ({ socket }) => socket);
+    return sockets.filter((it) => it._isAwaitingClose);
   }
 
   #getOnlyServer(): WebSocketServer | undefined {

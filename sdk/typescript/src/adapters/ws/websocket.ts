@@ -21,11 +21,14 @@ import {
 import { type Connection, getCurrentOwner, OWNER, type Owner } from "../work/owner.js";
 
 type Callback = (error?: Error) => void;
+type SocketOptions = { maxPayload?: number; autoPong?: boolean; closeTimeout?: number };
 type SendOptions = { binary?: boolean; fin?: boolean };
 
 const NO_STATUS_CODE = 1005;
 const NO_FRAME_CODE = 0;
 const MAX_REASON_BYTES = 123;
+/** That of `ws`. */
+const DEFAULT_CLOSE_TIMEOUT_MS = 30_000;
 /** The servers of these protocols keep each connection's subscriptions in closures. */
 const UNMOVABLE_PROTOCOLS = ["graphql-transport-ws", "graphql-ws"];
 
@@ -57,19 +60,19 @@ export class MovableWebSocket extends BaseWebSocket {
   /** The message so far of `send` with `fin: false`. */
   #fragments?: { chunks: Buffer[]; isBinary: boolean; endOperation(): void };
   #endPause?: () => void;
+  /** Defined from this side's Close frame until the close. */
+  #closeTimer?: NodeJS.Timeout;
+  /** Whether a message has exceeded `maxPayload`, after which no other is delivered. */
+  #hasOverflowed = false;
   /** The status of `close`, which a client repeats in its own Close frame. */
   _sentClose?: { code: number; reason: string };
   /** Defined while a `Blob` is read: the calls that must follow its message. */
   #queuedCalls?: (() => void)[];
   readonly #output: Output;
-  _options: { maxPayload?: number; autoPong?: boolean };
+  _options: SocketOptions;
   readonly #handleClosed: (stream: number) => void;
 
-  constructor(
-    output: Output,
-    options: { maxPayload?: number; autoPong?: boolean },
-    handleClosed: (stream: number) => void,
-  ) {
+  constructor(output: Output, options: SocketOptions, handleClosed: (stream: number) => void) {
     super(null, undefined, {});
     this.#output = output;
     this._options = options;
@@ -158,19 +161,38 @@ export class MovableWebSocket extends BaseWebSocket {
     }
     const status = { code: code ?? NO_STATUS_CODE, reason: text };
     this._sentClose = status;
-    this.#sendInOrder(undefined, () =>
-      this._markDirty().closeWebSocketUnchecked(this._connection.stream, status.code, text),
-    );
     this._readyState = WebSocket.CLOSING;
+    this.#sendInOrder(undefined, () => {
+      if (this._readyState === WebSocket.CLOSED) return;
+      const context = this._markDirty();
+      context.finishWebSocket(this._connection.stream, status.code, text);
+      if (!context.state.canFinishWithStatus) return;
+      const { closeTimeout = DEFAULT_CLOSE_TIMEOUT_MS } = this._options;
+      const endStream = () => context.state.phase !== "stopped" && this.#endStream();
+      this.#closeTimer = setTimeout(endStream, closeTimeout).unref();
+    });
+  }
+
+  get _isAwaitingClose(): boolean {
+    return this.#closeTimer !== undefined;
+  }
+
+  /** Closes now, with the status that was sent. The client still gets all output. */
+  _abandonHandshake(): void {
+    this.#endStream();
+    this._handleClose({ name: "finished", code: 0, reason: "" });
   }
 
   /** Output within the window still arrives, as it would from a kernel's socket buffer. */
   terminate(): void {
-    if (this._readyState !== WebSocket.OPEN || this.bufferedAmount > 0) this._reset();
-    else {
-      this._markDirty().closeWebSocketUnchecked(this._connection.stream, NO_FRAME_CODE, "");
-      this._readyState = WebSocket.CLOSING;
-    }
+    if (this._readyState === WebSocket.CLOSED) return;
+    if (this.bufferedAmount > 0 || this.#queuedCalls) this._reset();
+    else this.#endStream();
+  }
+
+  #endStream(): void {
+    this._markDirty().closeWebSocketUnchecked(this._connection.stream, NO_FRAME_CODE, "");
+    this._readyState = WebSocket.CLOSING;
   }
 
   _reset(): void {
@@ -228,11 +250,12 @@ export class MovableWebSocket extends BaseWebSocket {
   }
 
   _handleMessage(message: string | Buffer): void {
-    if (!this[OWNER].acceptInput()) return;
+    if (this.#hasOverflowed || !this[OWNER].acceptInput()) return;
     const data = Buffer.from(message);
     // The sidecar's limit is the highest of all servers.
     if (data.length > (this._options.maxPayload || Infinity)) {
       this.close(1009);
+      this.#hasOverflowed = true;
       this.#emitSizeError();
     } else if (typeof message === "string") this.#emitEvent("message", data, false);
     else this.#emitEvent("message", convertBinary(data, this.binaryType), true);
@@ -249,7 +272,7 @@ export class MovableWebSocket extends BaseWebSocket {
 
   _handleClose(closeReason: CloseReason): void {
     const { name } = closeReason;
-    // The sidecar reads no Close frame after its own, and reports only that the client has finished.
+    // The sidecar of release 0.3.0 reads no Close frame after its own, and reports no status.
     const isAnswer = name === "finished" && (closeReason.code || 1006) === 1006;
     const { code, reason } = (isAnswer && this._sentClose) || closeReason;
     if (this._readyState === WebSocket.CLOSED) return;
@@ -258,6 +281,8 @@ export class MovableWebSocket extends BaseWebSocket {
     if (name === "message_too_large") this.#emitSizeError();
     this._readyState = WebSocket.CLOSED;
     this._closeFrameSent = this._closeFrameReceived = name === "finished";
+    clearTimeout(this.#closeTimer);
+    this.#closeTimer = undefined;
     this._window.closeWindow();
     this.#endPause?.();
     this[OWNER].work.releaseOwner(this[OWNER]);

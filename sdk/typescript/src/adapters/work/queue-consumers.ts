@@ -1,0 +1,50 @@
+/** Keeps a module's consumer of a Redis queue from taking jobs before its process holds the service. */
+
+import type { Socket } from "node:net";
+
+import { sidecarSockets } from "../../runtime.js";
+
+/** These commands remove what they return. Each may block, so a startup rarely waits for one. */
+const CONSUMING_COMMAND =
+  /^\*\d+\r\n\$\d+\r\n(b[lr]pop|brpoplpush|bl(move|mpop)|bz(popmin|popmax|mpop)|xreadgroup)\r\n/i;
+const HEAD_BYTES = 32;
+/** A module that has not reached the adapter after this long may be awaiting the reply. */
+const STARTUP_TIMEOUT_MS = 10_000;
+
+/** Undefined once the process may consume. */
+let corkedSockets: Set<Socket> | undefined = new Set();
+let startupTimer: NodeJS.Timeout | undefined;
+let hasStarted = false;
+
+/** Call it before each write. It holds `chunk` and all later output of `socket` back. */
+export function withholdConsumer(socket: Socket, chunk: unknown): void {
+  if (!corkedSockets || corkedSockets.has(socket) || sidecarSockets.has(socket)) return;
+  if (typeof chunk !== "string" && !Buffer.isBuffer(chunk)) return;
+  if (!CONSUMING_COMMAND.test(chunk.slice(0, HEAD_BYTES).toString("latin1"))) return;
+  corkedSockets.add(socket);
+  socket.cork();
+  if (hasStarted) return;
+  startupTimer ??= setTimeout(() => {
+    console.warn(
+      `a queue's consumer starts, as the adapter has not within ${STARTUP_TIMEOUT_MS} ms; ` +
+        "start it in handleActivate, or a move's target takes jobs",
+    );
+    resumeConsumers();
+  }, STARTUP_TIMEOUT_MS).unref();
+}
+
+/** Records that the modules have reached the adapter, so they wait for no consumer. */
+export function finishStartup(): void {
+  hasStarted = true;
+  clearTimeout(startupTimer);
+}
+
+export function isStarting(): boolean {
+  return !hasStarted;
+}
+
+export function resumeConsumers(): void {
+  const sockets = corkedSockets ?? [];
+  corkedSockets = undefined;
+  for (const socket of sockets) socket.uncork();
+}
