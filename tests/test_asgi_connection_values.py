@@ -137,3 +137,45 @@ def test_loop_that_a_restart_continues_moves(endpoint: Endpoint) -> None:
         tester.send_message(client := tester.connect_websocket(), "a")
         tester.send_message(client, "b")
     assert client.messages == ["a,b"]
+
+
+LOCALS_TEMPLATE = """
+import dataclasses, datetime, decimal, hashlib, itertools, time
+from starlette.applications import Starlette
+from starlette.routing import WebSocketRoute
+from splice_sdk import asgi
+
+@dataclasses.dataclass
+class User:
+    name: str
+
+async def serve_client(websocket):
+    await websocket.accept()
+    value, joined = %s, datetime.datetime.now()
+    while True:
+        %s
+        await websocket.send_text(f"{value} {joined.date()}")
+
+asgi.run(Starlette(routes=[WebSocketRoute("/", serve_client)]))
+"""
+RECEIVE = "text = await websocket.receive_text(); "
+
+
+@pytest.mark.parametrize(
+    ("initial_value", "statement"),
+    [
+        ("None", RECEIVE + "value = value or User(text)"),
+        ("User('guest')", RECEIVE + "value = value if text == 'b' else User(text)"),
+        ("decimal.Decimal(100)", RECEIVE + "value -= 10"),
+        ("None", RECEIVE + "value = value or datetime.datetime.now()"),
+        ("itertools.count()", RECEIVE + "next(value)"),
+        ("hashlib.sha256()", RECEIVE + "value.update(b'a')"),
+        ("''", "value += await websocket.receive_text()"),
+    ],
+)
+def test_local_object_refuses_the_move(tmp_path: Path, initial_value: str, statement: str) -> None:
+    (path := tmp_path / "service.py").write_text(LOCALS_TEMPLATE % (initial_value, statement))
+    with ServiceTester(build_python_command(path), compares_output=False) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match="loses its variable `value"):
+            tester.send_message(client, "a")

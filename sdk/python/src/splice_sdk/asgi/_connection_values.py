@@ -4,24 +4,30 @@ They are in its framework's object, its scope, its context variables, and the ob
 endpoint refers to. See journal/bug-asgi-connection-values-are-lost.md.
 """
 
+import datetime
 import time
 import uuid
 import zlib
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Container, Iterator
 from typing import Any
 
 from .._owner import OWNER
 from ._bindings import is_regenerated
-from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind
+from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind, pickle_data
 from ._scope import RECOVERED_KEY, STREAM_KEY
+from ._stack import describe_iterator, is_iterator
 from ._variables import encode_plain_value
 from ._websocket import WebSocket
 
 # A number this close to the current time of a clock is a timestamp of the restart.
 MAX_RESTART_AGE_S = 60
 MAX_DEPTH = 3
-# A larger dict is compared as one value.
+# A larger container is compared as one value.
 MAX_ITEM_COUNT = 100
+CLASS_SUFFIX = ".__class__"
+EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
+HASH_PACKAGES = ("hashlib", "hmac", "blake2")
+DATA_PACKAGES = ("decimal", "fractions", "datetime", "array", "io", "numpy")
 FRAMEWORK_ATTRIBUTES = {
     *("scope", "client_state", "application_state", "_receive", "_send", "_state", "_url"),
     *("_base_url", "_headers", "_query_params", "_cookies", "__orig_class__"),
@@ -43,44 +49,88 @@ class ValueReader:
         self,
         is_shared: Callable[[object], bool] = lambda _: False,
         may_change: Callable[[str, object], bool] = lambda *_: True,
+        bound_ids: Container[int] = (),
     ) -> None:
-        """A shared object moves in another way. `may_change` gets an attribute and its value."""
+        """A shared object moves in another way. `may_change` gets an attribute and its value.
+
+        The merge checks the identity of the objects in `bound_ids`.
+        """
         self._is_shared = is_shared
         self._may_change = may_change
+        self._bound_ids = bound_ids
 
     def read_values(self, websocket: WebSocket, names: Collection[str] | None = None) -> Values:
         """`names` selects the local variables that the keys of another process's result name."""
         values: Values = {}
         for name, value in list_attached_values(websocket):
             self._add_value(values, name, value, MAX_DEPTH)
-        if names is not None or not websocket.reads_only_parameters():
-            for name, value in websocket.get_live_variables().items():
-                if (
-                    get_kind(type(value)) in ("mapping", "list", "set", "object")
-                    and (names is None or name in names)
-                    and self._may_change(name.split()[-1], value)
-                ):
-                    self._add_value(values, name, value, MAX_DEPTH)
+        if names is None and websocket.reads_only_parameters():
+            return values
+        reassigned_names = websocket.list_reassigned_names() if names is None else names
+        for name, value in websocket.get_live_variables().items():
+            if name in reassigned_names:
+                if type(value) not in SCALAR_TYPES:
+                    values[name + CLASS_SUFFIX] = (
+                        getattr(value, "__qualname__", type(value).__name__),
+                    )
+                if id(value) not in self._bound_ids:
+                    self._add_content(values, name, value, MAX_DEPTH, is_replaced=True)
+            elif (
+                names is None
+                and type(value) not in SCALAR_TYPES
+                and (is_iterator(value) or self._may_change(name.split()[-1], value))
+            ):
+                self._add_value(values, name, value, MAX_DEPTH)
         return values
 
-    def _add_value(self, values: Values, name: str, value: Any, depth: int) -> None:
+    def _add_value(
+        self, values: Values, name: str, value: Any, depth: int, is_replaced: bool = False
+    ) -> None:
+        is_connection = get_kind(type(value)) == "connection"
+        if type(value) in SCALAR_TYPES or not (
+            depth < 0 or is_connection or self._is_shared(value)
+        ):
+            self._add_content(values, name, value, depth, is_replaced)
+
+    def _add_content(
+        self, values: Values, name: str, value: Any, depth: int, is_replaced: bool
+    ) -> None:
+        """`is_replaced` means that a restart may have another object, with any attribute."""
         kind = get_kind(type(value))
+        members: dict[str, object] = {}
         if type(value) in SCALAR_TYPES:
             values[name] = value
-        elif kind == "connection" or depth < 0 or self._is_shared(value):
-            return
         elif kind == "object":
-            for key, member in get_attributes(value).items():
-                if self._may_change(f".{key}", member):
-                    self._add_value(values, f"{name}.{key}", member, depth - 1)
-        elif kind == "mapping" and has_named_items(value):
+            attributes = get_attributes(value).items()
+            members = {f".{key}": it for key, it in attributes}
+            if not is_replaced:
+                members = {key: it for key, it in members.items() if self._may_change(key, it)}
+        elif kind in ("mapping", "list", "tuple") and (items := list_named_items(value)):
             values[name] = (len(value),)
-            for key, member in value.items():
-                self._add_value(values, f"{name}[{key!r}]", member, depth - 1)
-        elif type(value) is not uuid.UUID and (text := encode_plain_value(value)):
-            values[name] = (zlib.crc32(text.encode()),)
-        elif kind in ("mapping", "list", "set"):
-            values[name] = (len(value),)
+            members = {f"[{key!r}]": it for key, it in items}
+        elif (summary := summarize_value(value)) is not None:
+            values[name] = summary
+        for key, member in members.items():
+            self._add_value(values, name + key, member, depth - 1, is_replaced)
+
+
+def summarize_value(value: Any) -> object:
+    """Return None for an identifier, a resource, and an object of a third-party library."""
+    if isinstance(value, datetime.datetime):
+        return (value.replace(tzinfo=value.tzinfo or datetime.UTC) - EPOCH).total_seconds()
+    if type(value) is uuid.UUID:
+        return None
+    if text := encode_plain_value(value):
+        return (zlib.crc32(text.encode()),)
+    if get_kind(type(value)) in ("mapping", "list", "set", "tuple"):
+        return (len(value),)
+    package = type(value).__module__.partition(".")[0].lstrip("_")
+    if package in HASH_PACKAGES and hasattr(value, "hexdigest"):
+        return (value.hexdigest(),)
+    if package in DATA_PACKAGES and (data := pickle_data(value)):
+        return (zlib.crc32(data),)
+    is_countable = package in ("builtins", "itertools") and is_iterator(value)
+    return (describe_iterator(value),) if is_countable else None
 
 
 def find_lost_value(websocket: WebSocket, expected: Values, is_rollout: bool) -> str | None:
@@ -94,7 +144,9 @@ def find_lost_value(websocket: WebSocket, expected: Values, is_rollout: bool) ->
             continue
         is_equal = other == value or (other != other and value != value)
         if not (is_equal or is_timestamp(other) or is_regenerated(value, other)):
-            return roots[name].split()[-1] + name.removeprefix(roots[name])
+            return roots[name].split()[-1] + name.removeprefix(roots[name]).removesuffix(
+                CLASS_SUFFIX
+            )
     return None
 
 
@@ -113,8 +165,11 @@ def list_attached_values(websocket: WebSocket) -> Iterator[tuple[str, object]]:
             yield f"{variable.name}.get()", value
 
 
-def has_named_items(mapping: Any) -> bool:
-    return len(mapping) <= MAX_ITEM_COUNT and all(type(it) in (str, int) for it in mapping)
+def list_named_items(container: Any) -> list[tuple[object, object]]:
+    if len(container) > MAX_ITEM_COUNT:
+        return []
+    items = list(container.items() if hasattr(container, "items") else enumerate(container))
+    return items if all(type(key) in (str, int) for key, _ in items) else []
 
 
 def is_timestamp(value: object) -> bool:
@@ -123,5 +178,6 @@ def is_timestamp(value: object) -> bool:
     # In seconds, milliseconds or nanoseconds.
     clocks = [(time.time(), scale) for scale in (1, 1000, 10**9)]
     if type(value) is float and value:
-        clocks.append((time.monotonic(), 1))
+        local_time = time.time() + time.localtime().tm_gmtoff
+        clocks += [(time.monotonic(), 1), (local_time, 1)]
     return any((now - MAX_RESTART_AGE_S) * scale < value <= now * scale for now, scale in clocks)

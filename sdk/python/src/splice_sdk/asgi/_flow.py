@@ -6,7 +6,7 @@ Results are cached for each await. See journal/adapter-parity.md.
 import dis
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType
 from typing import NamedTuple
 
@@ -163,7 +163,19 @@ class Graph:
             )
 
         reached = self.find_reachable(start, list_edges)
+        reached.update(self.list_pending_operands(start))
         return any(name in self.list_variables(it, LOAD_PREFIXES) for it in reached)
+
+    def list_pending_operands(self, position: int) -> Iterator[int]:
+        """Yield the instructions whose results wait for an await, as in `text += await read()`."""
+        start = get_source_start(self.instructions[position])
+        for index in range(position - 1, -1, -1):
+            it = self.instructions[index]
+            is_branch = it.opcode in JUMP_OPCODES and it.opname != "SEND"
+            if is_branch or it.opname.startswith(("POP_TOP", "STORE_")):
+                return
+            if get_source_start(it) < start:
+                yield index
 
     def is_computed_with(self, load: int, name: str) -> bool:
         """Return whether the value of `load` becomes part of a string, a literal or a sum."""
@@ -216,6 +228,11 @@ class Graph:
         if not later or not earlier:
             return False
         return earlier[-1] not in awaits or any("sleep" in self.get_line_names(it) for it in later)
+
+
+def get_source_start(instruction: dis.Instruction) -> tuple[int, int]:
+    positions = instruction.positions or dis.Positions()
+    return positions.lineno or 0, positions.col_offset or 0
 
 
 build_graph = functools.cache(Graph)

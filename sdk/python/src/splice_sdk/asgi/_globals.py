@@ -270,7 +270,9 @@ class Globals:
             is_assigned = attribute != name and usage.may_change_attribute(attribute)
             return is_assigned or (not is_scalar and usage.may_change(attribute, True))
 
-        return ValueReader(is_shared, lambda name, it: may_change(name, type(it) in SCALAR_TYPES))
+        return ValueReader(
+            is_shared, lambda name, it: may_change(name, type(it) in SCALAR_TYPES), encoder.nodes
+        )
 
     def read_permits(self) -> Permits:
         return read_permits(self._list_variables(), self._tracker.usage.is_acquired)

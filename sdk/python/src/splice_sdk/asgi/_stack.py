@@ -42,7 +42,7 @@ def describe_loop_progress(frame: FrameType, coroutine: object) -> list[object]:
     named_ids = {id(variables), *(id(it) for name, it in variables.items() if name != ".0")}
     values = (it for it in gc.get_referents(coroutine) if id(it) not in named_ids)
     return [
-        describe_iterator(it, MAX_DEPTH) if is_iterator(it) else len(it)
+        describe_iterator(it) if is_iterator(it) else len(it)
         for it in values
         if is_iterator(it) or type(it) in (list, set, dict)
     ]
@@ -55,7 +55,7 @@ def is_iterator(value: object) -> bool:
     )
 
 
-def describe_iterator(iterator: Any, depth: int) -> object:
+def describe_iterator(iterator: Any, depth: int = MAX_DEPTH) -> object:
     """Only what remains counts, so that a restart may skip the items that it has finished."""
     if type(iterator) is itertools.count:
         return repr(iterator)

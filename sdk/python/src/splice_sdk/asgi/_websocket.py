@@ -184,6 +184,17 @@ class WebSocket(HostedOwner):
                         variables[key] = values[name]
         return variables
 
+    def list_reassigned_names(self) -> set[str]:
+        """Return the keys of `get_live_variables` that a loop around the current await assigns."""
+        frames = (it for it in self.list_frames() if has_application_variables(it.f_code))
+        analyses = (analyze_await(it.f_code, it.f_lasti) for it in frames)
+        return {
+            key
+            for it in analyses
+            for key, name in it.live_names
+            if name in it.loop_stored_names or name in it.changing_names
+        }
+
     def reads_only_parameters(self) -> bool:
         """Return whether a restart is certain to give each live variable the same value."""
         if self._reads_only_parameters is None:

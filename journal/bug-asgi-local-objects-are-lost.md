@@ -1,0 +1,13 @@
+# An ASGI move silently reset local variables that were no plain numbers or strings
+
+**Found by:** an independent tester of the clients and libraries, a model.
+
+**How it showed:** A logged-in `user` was None again, a `Decimal` balance of 80 was 100, and the buffer in `buffer += await receive_text()` was empty.
+
+**Cause:** The comparison omitted every value that it could not encode, and every float. A variable whose value already waited on the evaluation stack counted as dead.
+
+**Fix:** The target compares the class and content of each live variable that a loop assigns, and the standard library's numbers, dates, buffers, hashes and iterators. The operands that precede an await in its statement are live.
+
+**Cost:** More refusals. A local timestamp, as of a rate limit, now refuses the move unless the restart also sets it to the current time.
+
+**Test:** `test_local_object_refuses_the_move` in `tests/test_asgi_connection_values.py`.
