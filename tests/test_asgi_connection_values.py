@@ -11,7 +11,7 @@ from test_asgi import serve_endpoint
 from test_asgi_restarts import Endpoint
 
 TEMPLATE = """
-import asyncio, contextvars, dataclasses, secrets, time, uuid
+import asyncio, contextvars, dataclasses, datetime, secrets, time, uuid
 from fastapi import Depends, FastAPI, WebSocket
 from splice_sdk import asgi
 
@@ -46,12 +46,14 @@ async def serve_client(
 ):
     await websocket.accept()
     websocket.client_id, websocket.scope["start"] = uuid.uuid4(), time.time()
-    partner = create_player()
+    partner, deadline, seen = create_player(), time.time() + 300, datetime.datetime.now()
     await seats.acquire()
     async for _ in websocket.iter_text():
         totals["messages"] += 1
         entry["hits"] += 1
         player.active_time = time.monotonic()
+        assert time.time() < deadline and seen.year
+        deadline, seen = time.time() + 300, datetime.datetime.now()
         %s
         await websocket.send_json([totals["messages"], partner.x, len(flags)])
 

@@ -447,3 +447,19 @@ def test_private_object_of_a_send_loop_refuses_the_move() -> None:
 
     app = Starlette(routes=[WebSocketRoute("/", send_counts)])
     run_scenario(lambda context: asgi.create_service(context, app), refuse_move)
+
+
+def test_counter_that_a_silent_loop_copies_into_the_state_refuses_the_move() -> None:
+    async def count_ticks(queue: asyncio.Queue[str]) -> None:
+        tick_count = 0
+        await queue.get()
+        while True:
+            tick_count += 1
+            tally.count = tick_count
+            await asyncio.sleep(0.05)
+
+    tally = Tally()
+    with serve_with_worker(queue_messages, count_ticks) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match="local variable `tick_count`"):
+            tester.send_message(client, "start")

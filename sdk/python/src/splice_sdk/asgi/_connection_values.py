@@ -13,7 +13,7 @@ from typing import Any
 
 from .._owner import OWNER
 from ._bindings import is_regenerated
-from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind, pickle_data
+from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind, pickle_data, read_digest
 from ._scope import RECOVERED_KEY, STREAM_KEY
 from ._stack import describe_iterator, is_iterator
 from ._variables import encode_plain_value
@@ -26,7 +26,6 @@ MAX_DEPTH = 3
 MAX_ITEM_COUNT = 100
 CLASS_SUFFIX = ".__class__"
 EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
-HASH_PACKAGES = ("hashlib", "hmac", "blake2")
 DATA_PACKAGES = ("decimal", "fractions", "datetime", "array", "io", "numpy")
 FRAMEWORK_ATTRIBUTES = {
     *("scope", "client_state", "application_state", "_receive", "_send", "_state", "_url"),
@@ -68,17 +67,17 @@ class ValueReader:
             return values
         reassigned_names = websocket.list_reassigned_names() if names is None else names
         for name, value in websocket.get_live_variables().items():
-            if name in reassigned_names:
-                if type(value) not in SCALAR_TYPES:
-                    values[name + CLASS_SUFFIX] = (
-                        getattr(value, "__qualname__", type(value).__name__),
-                    )
+            if type(value) in SCALAR_TYPES:
+                # `compute_checksums` compares all but timestamps and deadlines.
+                values |= {name: (bool(value),)} if name in reassigned_names else {}
+            elif name in reassigned_names:
+                values[name + CLASS_SUFFIX] = (
+                    getattr(value, "__qualname__", type(value).__name__),
+                )
                 if id(value) not in self._bound_ids:
                     self._add_content(values, name, value, MAX_DEPTH, is_replaced=True)
-            elif (
-                names is None
-                and type(value) not in SCALAR_TYPES
-                and (is_iterator(value) or self._may_change(name.split()[-1], value))
+            elif names is None and (
+                is_iterator(value) or self._may_change(name.split()[-1], value)
             ):
                 self._add_value(values, name, value, MAX_DEPTH)
         return values
@@ -125,8 +124,8 @@ def summarize_value(value: Any) -> object:
     if get_kind(type(value)) in ("mapping", "list", "set", "tuple"):
         return (len(value),)
     package = type(value).__module__.partition(".")[0].lstrip("_")
-    if package in HASH_PACKAGES and hasattr(value, "hexdigest"):
-        return (value.hexdigest(),)
+    if digest := read_digest(value):
+        return (digest,)
     if package in DATA_PACKAGES and (data := pickle_data(value)):
         return (zlib.crc32(data),)
     is_countable = package in ("builtins", "itertools") and is_iterator(value)

@@ -371,6 +371,15 @@ def list_source_names(code: CodeType, variable: str) -> frozenset[str] | None:
 
 
 @functools.cache
+def is_stored_in_state(code: CodeType, variable: str) -> bool:
+    """Return whether a line reads `variable`, and assigns an attribute, an item or a global."""
+    graph = build_graph(code)
+    opnames = enumerate(it.opname for it in graph.instructions)
+    lines = {graph.get_line(index) for index, it in opnames if it in STATE_OPNAMES}
+    return any(graph.get_line(it) in lines for it in graph.list_uses(variable, LOAD_PREFIXES))
+
+
+@functools.cache
 def list_callee_names(code: CodeType, variable: str) -> frozenset[str]:
     """Return the globals that get `variable` as their first argument, if it is an identifier."""
     graph = build_graph(code)

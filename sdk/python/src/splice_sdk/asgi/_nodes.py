@@ -27,6 +27,7 @@ SCALAR_TYPES = {int, float, bool, str, bytes, type(None)}
 # Classes of these packages add no resource to an application's subclass.
 PLAIN_PACKAGES = {"builtins", "abc", "typing", "collections", "pydantic", "pydantic_settings"}
 RESOURCE_PACKAGES = {"asyncio", "_asyncio", "anyio", "threading", "logging", "os"}
+HASH_MODULES = {"hashlib", "hmac", "blake2"}
 # A larger object of a library, such as a model, counts as a resource.
 MAX_DATA_BYTES = 16 << 20
 # Deeper plain data, such as a client's JSON, is one node, which keeps the recursion short.
@@ -225,6 +226,13 @@ def summarize_state(resource: Any) -> object:
             return None if path else resource.total_changes
         except sqlite.Error:  # It is closed, or belongs to another thread.
             return None
+    return read_digest(resource)
+
+
+def read_digest(value: Any) -> str | None:
+    if type(value).__module__.lstrip("_") in HASH_MODULES and hasattr(value, "hexdigest"):
+        with contextlib.suppress(TypeError):  # SHAKE needs a length.
+            return str(value.hexdigest())
     return None
 
 

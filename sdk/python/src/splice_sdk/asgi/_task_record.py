@@ -9,7 +9,7 @@ from typing import Any
 
 from .._owner import Owner
 from .._state import Hold
-from ._variables import read_private_objects
+from ._variables import find_reset_variable, read_private_objects
 from ._waits import (
     FEED_CAUSE,
     Wait,
@@ -109,6 +109,8 @@ class TaskRecord:
                     return f"keeps its progress in the local variable `{name}`"
         if self.uses_call or self._has_stream_cursor(frames):
             return None
+        if self.is_loop and (variable := find_reset_variable(frames, is_silent=True)):
+            return f"keeps its progress in the local variable `{variable}`"
         if self.is_before_receive and is_starting_endpoint(frames):
             return "has not finished its start"
         if self.wait is Wait.WORK:

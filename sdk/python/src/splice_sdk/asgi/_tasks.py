@@ -301,6 +301,8 @@ class Tasks:
         self, coroutine: object, record: TaskRecord
     ) -> Generator[Any, Any, None]:
         """End the hold of the last iteration, and in a move delay the next one."""
+        if (task := asyncio.current_task()) is None or self.records.get(task) is not record:
+            return  # An endpoint or a request keeps its hold.
         frames = find_idle_frames(list_frames(coroutine), record)
         if not frames and not record.deferred_call:
             return

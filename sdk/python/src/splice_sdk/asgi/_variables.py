@@ -11,7 +11,13 @@ from collections.abc import Callable, Collection, Iterable
 from types import FrameType, FunctionType
 
 from ._code import has_application_class, is_application_file
-from ._flow import analyze_await, list_callee_names, list_source_names, returns_formatted_parameter
+from ._flow import (
+    analyze_await,
+    is_stored_in_state,
+    list_callee_names,
+    list_source_names,
+    returns_formatted_parameter,
+)
 from ._stack import describe_loop_progress, has_loop_progress
 
 LOOP_PROGRESS_NAME = "(the position of a for loop)"
@@ -29,12 +35,17 @@ class OpaqueValueError(Exception):
     """The value has a resource of this process, such as a connection."""
 
 
-def find_reset_variable(frames: Iterable[FrameType]) -> str | None:
-    """Return a variable that has left the constant to which a restart would reset it."""
+def find_reset_variable(frames: Iterable[FrameType], is_silent: bool = False) -> str | None:
+    """Return a variable that has left the constant to which a restart would reset it.
+
+    If the task `is_silent`, only a variable that it copies into the state counts.
+    """
     for frame in frames:
         if not is_application_file(frame.f_code.co_filename):
             continue
         for name, constants in analyze_await(frame.f_code, frame.f_lasti).initial_values.items():
+            if is_silent and not is_stored_in_state(frame.f_code, name):
+                continue
             value = frame.f_locals.get(name, constants[0])
             if () in constants and isinstance(value, Collection):
                 # This runs at each step, so the first item stands for all.
