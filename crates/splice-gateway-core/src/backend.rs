@@ -45,6 +45,10 @@ pub(crate) struct Backend<L> {
     pub(crate) unaccepted_requests: VecDeque<(ClientKey, u64)>,
     /// No client input follows this log position, as of [`Self::flush_traffic`].
     input_end_position: u64,
+    /// The last result of [`Self::poll_pending_input`].
+    has_pending_input: bool,
+    /// A tunnel was reset while `has_pending_input` was set.
+    has_lost_input: bool,
     pub(crate) is_dirty: bool,
     /// The service is in `delayed_services`.
     pub(crate) is_delayed: bool,
@@ -112,6 +116,8 @@ impl<L: Copy> Backend<L> {
             waiting_clients: VecDeque::new(),
             unaccepted_requests: VecDeque::new(),
             input_end_position: 0,
+            has_pending_input: false,
+            has_lost_input: false,
             is_dirty: false,
             is_delayed: false,
             next_write_time: now,
@@ -176,6 +182,7 @@ impl<L: Copy> Backend<L> {
         self.reset_count += 1;
         self.unaccepted_requests.clear();
         self.input_end_position = 0;
+        self.has_lost_input |= self.has_pending_input;
         // The target never answered, and a later holder's input ends no stall of these clients.
         self.pending_stall.take_if(|_| reason != AbortReason::UnknownTunnel);
     }
@@ -205,13 +212,25 @@ impl<L: Copy> Backend<L> {
         self.unaccepted_requests.push_back((key, end));
     }
 
-    /// Returns whether client input waits for a link, or belongs to clients that have all left.
+    /// Returns whether a shutdown must wait for the acknowledgement of client input.
+    pub(crate) fn poll_pending_input(&mut self) -> bool {
+        self.has_pending_input = self.has_unacknowledged_input();
+        self.has_pending_input
+    }
+
+    /// Returns whether client input was lost in a shutdown, waits for a link, or belongs to clients
+    /// that have all left.
     pub(crate) fn has_undelivered_input(&mut self) -> bool {
-        self.flush_traffic();
         let has_streams = self.upstream.tunnel().is_some_and(|tunnel| tunnel.stream_count() > 0);
+        self.has_lost_input
+            || (self.has_unacknowledged_input()
+                && !(has_streams && self.upstream.has_holder_link()))
+    }
+
+    fn has_unacknowledged_input(&mut self) -> bool {
+        self.flush_traffic();
         let range = self.get_unacknowledged_range();
         range.start < self.input_end_position.min(range.end)
-            && !(has_streams && self.upstream.has_holder_link())
     }
 
     fn get_unacknowledged_range(&self) -> Range<u64> {
@@ -257,6 +276,7 @@ impl<L: Copy> Backend<L> {
         // An upstream that is ahead of the map is the only record of where the service is.
         let mapped_holder = self.service.get_route().and_then(|route| route.holder);
         self.service.is_holder_suspected()
+            || self.has_lost_input
             || self.upstream.holder() != mapped_holder.as_ref()
             || !self.upstream.tunnel().is_none_or(Tunnel::is_idle)
     }

@@ -37,6 +37,9 @@ pub(crate) enum Message {
     FlushTunnels(oneshot::Sender<()>),
     /// Reply once no HTTP connection waits for another request.
     CloseIdleConnections(oneshot::Sender<()>),
+    /// Reset each client unless it has closed behind unrelayed input. Reply at once if the instances
+    /// have all input, or else drop the sender.
+    FinishInput(oneshot::Sender<()>),
     /// Reply at once, unless an exit would lose client input. Then log that, and drop the sender.
     ConfirmDelivery(oneshot::Sender<()>),
     /// Reply once no link is shared. An upgrade can export only such links.
@@ -180,6 +183,11 @@ impl Worker {
                     self.tcp.handshakes.close_idle_connections(self.core.now());
                     let _ = reply.send(());
                 }
+                Message::FinishInput(reply) => {
+                    if self.finish_input() {
+                        let _ = reply.send(());
+                    }
+                }
                 Message::ConfirmDelivery(reply) => {
                     let services = self.core.list_undelivered_services();
                     for service in services.iter().map(|service| &service.name) {
@@ -210,6 +218,21 @@ impl Worker {
             .for_each(|message| self.tcp.handle_message(message, &mut self.core));
         quic_messages.into_iter().for_each(|message| self.quic.handle_message(message));
         true
+    }
+
+    /// See [`Message::FinishInput`]. Returns whether the instances have all input.
+    fn finish_input(&mut self) -> bool {
+        self.quic.drop_attempts();
+        // No reset can tell a client that has closed that its input is lost.
+        let has_final_input = |leg| match leg {
+            Leg::Tcp(key) => self.tcp.clients.has_final_input(key),
+            Leg::QuicConnection(key) => self.quic.has_final_input(key),
+            Leg::QuicStream(..) => false,
+        };
+        let has_clients =
+            self.core.fail_clients_except(AbortReason::GatewayShutdown, has_final_input);
+        self.run_actions();
+        !self.core.poll_pending_input() && !has_clients
     }
 
     /// Returns `staging` empty, for the next turn.

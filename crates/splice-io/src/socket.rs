@@ -8,7 +8,9 @@ use std::{io, os::fd::AsFd, time::Duration};
 use libc::c_int;
 use socket2::{SockRef, TcpKeepalive};
 
-pub use crate::syscalls::{attach_steering_program, get_send_queue_len, set_integer_option};
+pub use crate::syscalls::{
+    attach_steering_program, get_send_queue_len, has_peer_closed, set_integer_option,
+};
 
 // Options of Linux 6.15 and later.
 const TCP_RTO_MAX_MS: c_int = 44;

@@ -45,6 +45,13 @@ pub fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
     Ok(queue_len as usize)
 }
 
+/// Returns whether the peer's FIN or reset has arrived, also behind unread input.
+pub fn has_peer_closed(socket: BorrowedFd) -> bool {
+    let mut entry = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+    // SAFETY: the pointer outlives the call, and the count of entries is one.
+    unsafe { libc::poll(&raw mut entry, 1, 0) != 0 }
+}
+
 /// Returns once `descriptor` is readable, after `timeout`, or at a signal. Unlike epoll's timeout,
 /// this one is not rounded up to a millisecond.
 pub fn wait_for_input(descriptor: BorrowedFd, timeout: Duration) {

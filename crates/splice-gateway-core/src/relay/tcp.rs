@@ -59,6 +59,12 @@ impl TcpRelay {
         self.relay.handle_event(event);
     }
 
+    /// Returns whether the service would get further input of the client.
+    pub fn is_input_open(&self) -> bool {
+        self.relay.input == Input::Open
+            && self.exchange.as_ref().is_none_or(|it| it.is_upgraded() || !it.is_request_complete())
+    }
+
     /// A stream that has ended in both directions still delivers its last bytes.
     pub fn handle_tunnel_loss(&mut self, reason: AbortReason) {
         if self.relay.input == Input::Open || self.relay.output == Output::Open {

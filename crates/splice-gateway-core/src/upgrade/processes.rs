@@ -23,6 +23,8 @@ pub struct ProcessSummary {
     /// Since the previous summary.
     pub traffic: Vec<ServiceTraffic>,
     pub events: Vec<EventDetail>,
+    /// On request, it delivers its clients' input and then exits.
+    pub can_finish_input: bool,
 }
 
 /// The earlier processes, by their index in QUIC connection IDs.
@@ -39,12 +41,18 @@ struct Process {
     heartbeat: Option<(Instant, GatewayHeartbeat)>,
     connection_counts: Vec<(ServiceId, u64)>,
     has_answered: bool,
+    can_finish_input: bool,
 }
 
 impl ProcessTable {
     pub fn record_status(&mut self, index: u8, status: PredecessorStatus) {
-        let process =
-            Process { status, heartbeat: None, connection_counts: Vec::new(), has_answered: false };
+        let process = Process {
+            status,
+            heartbeat: None,
+            connection_counts: Vec::new(),
+            has_answered: false,
+            can_finish_input: false,
+        };
         self.processes.entry(index).or_insert(process).status = status;
     }
 
@@ -58,6 +66,7 @@ impl ProcessTable {
         if let Some(process) = self.processes.get_mut(&index) {
             let counts = summary.traffic.iter().map(|it| (it.service_id, it.connection_count));
             process.connection_counts = counts.collect();
+            process.can_finish_input = summary.can_finish_input;
             (process.heartbeat, process.has_answered) = (Some((now, summary.heartbeat)), true);
         }
         for traffic in summary.traffic {
@@ -73,6 +82,11 @@ impl ProcessTable {
     /// Returns whether to ask a process for a summary. One that has not answered gets no second poll.
     pub fn take_poll(&mut self, index: u8) -> bool {
         self.processes.get_mut(&index).is_some_and(|process| mem::take(&mut process.has_answered))
+    }
+
+    /// Returns whether a shutdown may wait for any process to deliver its input and exit.
+    pub fn can_any_finish_input(&self) -> bool {
+        self.processes.values().any(|process| process.can_finish_input)
     }
 
     pub fn get_status(&self, index: u8) -> Option<PredecessorStatus> {

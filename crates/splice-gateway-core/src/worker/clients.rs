@@ -198,9 +198,19 @@ impl<L: Copy> WorkerCore<L> {
     /// be the last.
     pub fn fail_all_clients(&mut self, reason: AbortReason) {
         self.settings.link_write_delay = None;
-        for key in self.clients.keys().collect::<Vec<_>>() {
-            self.fail_client(key, reason.into());
-        }
+        self.fail_clients_except(reason, |_| false);
+    }
+
+    /// Has the drivers reset each client unless `should_keep` its leg. Returns whether any is kept.
+    pub fn fail_clients_except(
+        &mut self,
+        reason: AbortReason,
+        mut should_keep: impl FnMut(L) -> bool,
+    ) -> bool {
+        let clients = self.clients.iter().filter(|(_, client)| !should_keep(client.leg));
+        let keys: Vec<_> = clients.map(|(key, _)| key).collect();
+        keys.iter().for_each(|&key| self.fail_client(key, reason.into()));
+        keys.len() < self.clients.len()
     }
 
     pub(super) fn fail_client(&mut self, key: ClientKey, reason: CloseReason) {

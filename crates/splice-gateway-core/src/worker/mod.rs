@@ -203,6 +203,14 @@ impl<L: Copy> WorkerCore<L> {
         deadline <= self.now || self.backends.values().all(|backend| backend.upstream.is_flushed())
     }
 
+    /// Returns whether an instance has yet to acknowledge client input. If its tunnel fails before
+    /// the next call, [`Self::list_undelivered_services`] reports it from then on.
+    pub fn poll_pending_input(&mut self) -> bool {
+        self.backends
+            .values_mut()
+            .fold(false, |is_pending, it| it.poll_pending_input() | is_pending)
+    }
+
     /// Returns the services that would lose client input if the process ended now.
     pub fn list_undelivered_services(&mut self) -> Vec<Arc<Service>> {
         let backends = self.backends.values_mut();

@@ -8,6 +8,7 @@ mod process_lock;
 mod process_resources;
 mod relay;
 mod session;
+mod shutdown;
 mod successor;
 mod upgrade_export;
 mod upgrade_import;
@@ -21,16 +22,17 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use mio::Poll;
 use process_resources::ProcessResources;
-use session::{Lifecycle, Session};
+use session::Session;
+use shutdown::drain_after_signal;
 use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
 use splice_identity::Credentials;
 use splice_node::{LogQueue, Readiness, ReloadSignal, ShutdownSignal, spawn_monitoring_task};
 use successor::SuccessorChannel;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use upgrade_import::PendingUpgrade;
 
 use crate::{
@@ -247,55 +249,5 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
             _ => {}
         }
         sleep(SAMPLE_INTERVAL).await;
-    }
-}
-
-/// Returns when the last client has left and its input has reached its instance, at the deadline,
-/// or at a second signal. Fails if the deadline loses input.
-async fn drain_after_signal(
-    signal: &mut ShutdownSignal,
-    session: &Session,
-    data_path: &DataPath,
-) -> Result<()> {
-    signal.wait().await;
-    let (timeouts, connection_count) = (&data_path.config.timeouts, session.count_connections());
-    tracing::info!(connection_count, timeouts.shutdown_ms, "shutting down");
-    session.set_lifecycle(Lifecycle::Terminating);
-    let drain = async {
-        sleep(Duration::from_millis(timeouts.shutdown_delay_ms)).await;
-        session.set_lifecycle(Lifecycle::Draining);
-        wait_until_drained(session, data_path).await;
-        // Until it is closed, a pooled connection can start another request.
-        data_path.wait_for_workers(Message::CloseIdleConnections).await;
-        wait_until_drained(session, data_path).await;
-    };
-    let is_overdue = tokio::select! {
-        result = timeout(Duration::from_millis(timeouts.shutdown_ms), drain) => result.is_err(),
-        () = signal.wait() => false,
-    };
-    ensure!(
-        !is_overdue || data_path.wait_for_workers(Message::ConfirmDelivery).await,
-        "client input has not reached its service within timeouts.shutdown_ms = {}",
-        timeouts.shutdown_ms
-    );
-    Ok(())
-}
-
-/// Waits until the gateway has no client, and the instances have acknowledged all input.
-async fn wait_until_drained(session: &Session, data_path: &DataPath) {
-    let is_empty = || {
-        data_path.balancer.count_connections() == 0
-            && data_path.admission.tcp_handshakes.get_count() == 0
-            && data_path.admission.deliveries.get_count() == 0
-            && session.predecessors.is_empty()
-    };
-    loop {
-        sleep(SAMPLE_INTERVAL).await;
-        if is_empty() {
-            data_path.flush_tunnels().await;
-            if is_empty() {
-                return;
-            }
-        }
     }
 }

@@ -51,7 +51,7 @@ impl Predecessors {
             data_path,
             processes,
             table,
-            settings: SharedSettings { control_addresses }.into(),
+            settings: SharedSettings { control_addresses, should_finish_input: false }.into(),
             udp_listeners,
         }
     }

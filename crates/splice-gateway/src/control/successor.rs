@@ -46,7 +46,13 @@ impl SuccessorChannel {
     ) {
         let (incarnation, incarnations) =
             watch::channel(session.get_incarnation().unwrap_or_default());
-        let summary_request = Notify::new();
+        let (summary_request, finish_request) = (Notify::new(), Notify::new());
+        let finish_on_request = async {
+            finish_request.notified().await;
+            let result = super::shutdown::finish_input(session, data_path).await;
+            result
+                .unwrap_or_else(|error| tracing::error!(%error, "a replaced process loses input"));
+        };
         let drain = async {
             // This also lets the metrics requests that were accepted before the commit end.
             sleep(CHECK_INTERVAL).await;
@@ -57,9 +63,10 @@ impl SuccessorChannel {
         };
         let result = tokio::select! {
             result = send_reports(&self.channel, &mut self.connections, &summary_request, session, data_path) => result,
-            result = apply_directives(&self.channel, incarnation, &summary_request, session, data_path) => result,
+            result = apply_directives(&self.channel, incarnation, &summary_request, &finish_request, session, data_path) => result,
             () = session.follow_map_as_predecessor(incarnations) => Ok(()),
             () = drain => Ok(()),
+            () = finish_on_request => Ok(()),
         };
         match result {
             Ok(()) => tracing::info!("this replaced process exits"),
@@ -120,6 +127,7 @@ async fn apply_directives(
     channel: &Channel,
     incarnation: watch::Sender<Incarnation>,
     summary_request: &Notify,
+    finish_request: &Notify,
     session: &Session,
     data_path: &DataPath,
 ) -> Result<()> {
@@ -143,7 +151,7 @@ async fn apply_directives(
             Directive::Poll(settings) => {
                 summary_request.notify_one();
                 if settings != applied_settings {
-                    match apply_settings(&settings, session).await {
+                    match apply_settings(&settings, finish_request, session).await {
                         Ok(()) => {
                             tracing::info!(%settings, "applied the newest process's settings");
                             applied_settings = settings;
@@ -159,7 +167,10 @@ async fn apply_directives(
     }
 }
 
-async fn apply_settings(json: &str, session: &Session) -> Result<()> {
-    let SharedSettings { control_addresses } = serde_json::from_str(json)?;
+async fn apply_settings(json: &str, finish_request: &Notify, session: &Session) -> Result<()> {
+    let SharedSettings { control_addresses, should_finish_input } = serde_json::from_str(json)?;
+    if should_finish_input {
+        finish_request.notify_one();
+    }
     Ok(timeout(RESOLVE_TIMEOUT, session.client.set_addresses(control_addresses)).await??)
 }

@@ -132,6 +132,11 @@ impl Client {
         }
     }
 
+    /// Returns whether the client has closed the session behind input that is not relayed yet.
+    pub(super) fn has_final_input(&self) -> bool {
+        self.client_end.is_some()
+    }
+
     /// Relays what the client sent. Returns the tunnel if that refused part of it, in which case
     /// the caller retries.
     pub(super) fn relay_input(

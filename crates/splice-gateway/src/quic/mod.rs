@@ -280,6 +280,11 @@ impl QuicDriver {
         });
     }
 
+    /// See [`Client::has_final_input`].
+    pub(crate) fn has_final_input(&mut self, key: QuicClientKey) -> bool {
+        self.clients.get_entry(key.index as usize).is_some_and(|it| it.client.has_final_input())
+    }
+
     pub(crate) fn drop_attempts(&mut self) {
         self.attempts.clear();
     }

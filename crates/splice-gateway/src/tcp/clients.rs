@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     io::{self, IoSlice},
     mem,
+    os::fd::AsFd,
     rc::Rc,
     sync::Arc,
 };
@@ -14,7 +15,7 @@ use socket2::SockRef;
 use splice_gateway_core::{
     Admission, ClientEvent, ClientKey, CloseReason, Directory, http::HttpBudget, relay::TcpRelay,
 };
-use splice_io::{ReadBuffer, Ring, Stream, prefetch::prefetch_value};
+use splice_io::{ReadBuffer, Ring, Stream, prefetch::prefetch_value, socket::has_peer_closed};
 use splice_proto::tunnel;
 
 use super::{
@@ -123,6 +124,13 @@ impl Clients {
             ClientEvent::TunnelLost(reason) => client.relay.handle_tunnel_loss(reason),
             ClientEvent::LingerCheckDue | ClientEvent::Draining => {}
         }
+    }
+
+    /// Returns whether the client has closed its side behind input that is not relayed yet.
+    pub(crate) fn has_final_input(&self, key: ClientKey) -> bool {
+        self.table.get(key).is_some_and(|it| {
+            it.relay.is_input_open() && has_peer_closed(it.stream.socket().as_fd())
+        })
     }
 
     pub(super) fn add_client(&mut self, connection: RoutedConnection, core: &mut Core) {

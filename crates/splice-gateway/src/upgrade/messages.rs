@@ -131,6 +131,9 @@ pub(crate) enum Directive {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SharedSettings {
     pub(crate) control_addresses: ControlAddresses,
+    /// The newest process has reached `timeouts.shutdown_ms`.
+    #[serde(default)]
+    pub(crate) should_finish_input: bool,
 }
 
 #[test]

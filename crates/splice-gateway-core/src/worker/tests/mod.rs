@@ -290,3 +290,18 @@ fn input_without_a_link_is_undelivered_until_its_acknowledgement() {
     fixture.core.close_client(key, CloseReason::Finished, None);
     assert!(fixture.core.list_undelivered_services().is_empty());
 }
+
+#[test]
+fn pending_input_of_a_tunnel_that_times_out_stays_undelivered() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let key = fixture.connect_client(&service);
+    let stream = fixture.expect_stream(key);
+    fixture.is_reachable = false;
+    assert!(!fixture.core.poll_pending_input());
+    fixture.send_data(stream, b"input");
+    assert!(fixture.core.poll_pending_input());
+    fixture.advance_time(100);
+    assert!(!fixture.core.poll_pending_input());
+    assert_eq!(fixture.core.list_undelivered_services().len(), 1);
+}

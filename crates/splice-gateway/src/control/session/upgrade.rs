@@ -80,7 +80,7 @@ impl Session {
         let heartbeat = self.build_heartbeat().unwrap_or_default();
         self.services.borrow_mut().confirm_heartbeat(Instant::now());
         let events = self.data_path.recorder.events.take_events().collect();
-        ProcessSummary { heartbeat, traffic: self.take_traffic(), events }
+        ProcessSummary { heartbeat, traffic: self.take_traffic(), events, can_finish_input: true }
     }
 
     /// Follows the map under each registration that the successor makes. It never returns.
