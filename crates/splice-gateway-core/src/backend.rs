@@ -24,6 +24,8 @@ use crate::{
 
 /// Other workers free budget without waking this one, so clients that wait for it are retried.
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// After this long without input, a holder must answer a ping before it gets its only request.
+const MIN_QUIET_DURATION: Duration = Duration::from_millis(100);
 /// The holder's input is reported to the control thread at most this often.
 const INPUT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_DELAYED_LEN: u64 = 4 << 10;
@@ -49,6 +51,8 @@ pub(crate) struct Backend<L> {
     has_pending_input: bool,
     /// A tunnel was reset while `has_pending_input` was set.
     has_lost_input: bool,
+    /// The holder's last input before the latest ping of [`Self::request_answer`].
+    probed_input_time: Option<Instant>,
     pub(crate) is_dirty: bool,
     /// The service is in `delayed_services`.
     pub(crate) is_delayed: bool,
@@ -118,6 +122,7 @@ impl<L: Copy> Backend<L> {
             input_end_position: 0,
             has_pending_input: false,
             has_lost_input: false,
+            probed_input_time: None,
             is_dirty: false,
             is_delayed: false,
             next_write_time: now,
@@ -203,6 +208,19 @@ impl<L: Copy> Backend<L> {
             duration: (now - switch_time).saturating_add(freeze.unwrap_or_default()),
             includes_freeze: freeze.is_some(),
         })
+    }
+
+    /// Returns whether the holder's link is established, but has had no recent input.
+    pub(crate) fn is_holder_quiet(&self, now: Instant) -> bool {
+        self.upstream.get_holder_input_time().is_some_and(|time| now >= time + MIN_QUIET_DURATION)
+    }
+
+    /// Pings the holder, at most once since its last input.
+    pub(crate) fn request_answer(&mut self) {
+        let input_time = self.upstream.get_holder_input_time();
+        if std::mem::replace(&mut self.probed_input_time, input_time) != input_time {
+            self.upstream.ping_holder();
+        }
     }
 
     /// Records that the `Open` frame of the HTTP client `key` has just been logged.

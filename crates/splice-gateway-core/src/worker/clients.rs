@@ -280,18 +280,26 @@ impl<L: Copy> WorkerCore<L> {
         }
         let is_overdue = deadline.is_some_and(|deadline| deadline <= self.now);
         let can_stall = is_overdue && self.has_established_clients(service);
+        let is_request = stamp.path.is_some() && !self.backends[service].is_multiplexed;
+        // A request in the tunnel may have reached the service, so it can no longer get status 504.
+        let needs_answer = is_request
+            && self.backends[service].is_holder_quiet(self.now)
+            && !self.has_established_clients(service);
         let backend = &mut self.backends[service];
+        if needs_answer {
+            backend.request_answer();
+        }
         let tunnel_key = TunnelKey { service, reset_count: backend.reset_count };
         // While the tunnel has no link, the holder may be lost, and a takeover resets every stream.
         // So the client waits outside the tunnel for as long as it may. An empty tunnel without a
         // link counts as none, because its holder may have exited for good.
-        let has_link = backend.upstream.has_holder_link();
+        let has_link = backend.upstream.has_holder_link() && !needs_answer;
         let tunnel = backend.upstream.tunnel_mut();
         let tunnel = tunnel.filter(|_| has_link || can_stall);
         let result = tunnel.map(|it| {
             it.open_stamped_stream(StreamKind::Connection(info.clone()), Some(stamp), leg)
         });
-        if matches!(result, Some(Ok(_))) && stamp.path.is_some() && !backend.is_multiplexed {
+        if matches!(result, Some(Ok(_))) && is_request {
             backend.track_request(key);
         }
         self.mark_dirty(service);

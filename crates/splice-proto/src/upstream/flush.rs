@@ -46,6 +46,21 @@ impl<T> Upstream<T> {
         true
     }
 
+    /// Returns when the holder's link last had input, if it is established.
+    pub fn get_holder_input_time(&self) -> Option<Instant> {
+        Some(self.holder.as_ref()?.link()?.last_input)
+    }
+
+    /// Asks the holder for an answer, without advancing the link's timeout. A link that is not
+    /// attached yet has one due anyway.
+    pub fn ping_holder(&mut self) {
+        let link = self.holder.as_mut().and_then(|holder| holder.link_mut());
+        if let Some(link) = link.filter(|link| link.receive_cursor.is_some()) {
+            link.send_message(crate::frame::LinkMessage::Ping);
+            self.flush.is_ping_outstanding = true;
+        }
+    }
+
     pub(super) fn count_acknowledgement(&mut self, position: u64) {
         let is_answer = std::mem::take(&mut self.flush.is_ping_outstanding);
         let Some(tunnel) = self.tunnel.as_ref().filter(|it| it.is_idle()) else { return };

@@ -124,6 +124,15 @@ impl Fixture {
         key
     }
 
+    pub(super) fn send_request(&mut self, service: &Arc<Service>) -> ClientKey {
+        let mut destination = Destination::from_address(Scheme::Ws, ([192, 0, 2, 1], 1).into());
+        destination.path = Some(Default::default());
+        let info = destination.describe_connection(destination.address).into();
+        let key = self.start_handshake(service);
+        self.core.open_client(key, service, info, destination.create_stamp(service.id));
+        key
+    }
+
     pub(super) fn open_client(&mut self, key: ClientKey, service: &Arc<Service>) {
         let destination = Destination::from_address(Scheme::Tcp, ([192, 0, 2, 1], 1).into());
         let info = destination.describe_connection(destination.address).into();

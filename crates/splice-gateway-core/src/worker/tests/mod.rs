@@ -256,14 +256,7 @@ fn unacknowledged_request_does_not_count_as_an_established_client() {
             fixture.core.close_client(first, CloseReason::Finished, None);
         }
         fixture.advance_time(1);
-        let mut destination =
-            crate::Destination::from_address(splice_api::Scheme::Ws, ([192, 0, 2, 1], 1).into());
-        destination.path = Some(Default::default());
-        let (key, info) = (
-            fixture.start_handshake(&service),
-            destination.describe_connection(destination.address),
-        );
-        fixture.core.open_client(key, &service, info.into(), destination.create_stamp(service.id));
+        let key = fixture.send_request(&service);
         fixture.is_reachable = false;
         fixture.expect_stream(key);
         let later_key = fixture.connect_client(&service);
@@ -304,4 +297,24 @@ fn pending_input_of_a_tunnel_that_times_out_stays_undelivered() {
     fixture.advance_time(100);
     assert!(!fixture.core.poll_pending_input());
     assert_eq!(fixture.core.list_undelivered_services().len(), 1);
+}
+
+#[test]
+fn request_to_a_quiet_holder_waits_for_its_answer_or_times_out() {
+    for is_reachable in [true, false] {
+        let mut fixture = Fixture::new();
+        let service = fixture.create_service(1, 1);
+        let first = fixture.send_request(&service);
+        fixture.expect_stream(first);
+        fixture.core.close_client(first, CloseReason::Finished, None);
+        fixture.advance_time(2);
+        let key = fixture.send_request(&service);
+        fixture.is_reachable = is_reachable;
+        if is_reachable {
+            fixture.expect_stream(key);
+        } else {
+            fixture.advance_time(CONNECT_TIMEOUT_S);
+            assert_eq!(fixture.take_events(key), [Failed(CloseReason::ConnectTimeout)]);
+        }
+    }
 }
