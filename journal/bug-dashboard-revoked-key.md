@@ -6,6 +6,6 @@ Found by an independent tester of the restore fixes, a model. The overview answe
 
 **Fix.** It makes the same check as the API.
 
-**Cost.** Without a session, the overview waits for up to 15 s.
+**Cost.** The overview waits as the API does, also with a session, which a lost revocation may have ended.
 
 **Test.** `test_dashboard_waits_for_the_revocations_of_a_restore`.

@@ -146,3 +146,50 @@ def test_restore_does_not_wait_for_an_external_service_to_start(tmp_path: Path) 
         cluster.run_command("service", "delete", "ledger")
         cluster.run_command("restore", str(backup_file), "--timeout=30")
         assert cluster.get_holder("ledger")
+
+
+@pytest.mark.parametrize("is_override", [True, False])
+def test_revoked_key_waits_while_no_node_answers(tmp_path: Path, is_override: bool) -> None:
+    options = ["--control-nodes=1", "--hosts=1", "--gateways=1"]
+    options += ["--set=control.scheduler.outage_timeout_ms=500"]
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        [control], backup_file = cluster.control_nodes, str(tmp_path / "backup")
+
+        def issue_key(subject: str) -> str:
+            directory = f"--directory={tmp_path / 'cluster'}"
+            return f"--config={cluster.run_json('key', 'issue', subject, directory)['config_file']}"
+
+        def read_error(config: str) -> str:
+            return run_splice(config, "--timeout=3", "service", "list", check=False).stderr
+
+        stolen = issue_key("operator/stolen")
+        cluster.run_command("backup", backup_file)
+        cluster.run_command("key", "revoke", "operator/stolen")
+        revocations = Path(cluster.agents[0].data_directory, "revocations.json")
+        wait_until(lambda: "stolen" in revocations.read_text(), "the agent's record")
+        for node in (control, *cluster.agents, *cluster.gateways):
+            node.kill()
+        shutil.rmtree(control.data_directory)
+        if not is_override:
+            empty = tmp_path / "empty"
+            nodes = [f"--control={control.ip}", "--gateway=127.0.0.2", "--host=127.0.0.3"]
+            run_splice("init", f"--directory={empty}", *nodes)
+            shutil.copytree(empty / "nodes/control-1/data", control.data_directory)
+        override = ["--force-new-cluster", f"--backup={backup_file}"]
+        run_splice(
+            "control",
+            f"--config={control.config_file}",
+            *(override if is_override else ["--trust-disk"]),
+        )
+        cluster.restart_node(control)
+        if not is_override:
+            cluster.run_command("restore", backup_file, "--no-wait")
+            cluster.run_command("service", "list")
+        wait_until(lambda: "revoked keys" in read_error(stolen), "the wait for the nodes")
+        run_splice(
+            issue_key("operator/new"), "gateway", "remove", cluster.gateways[0].name, "--force"
+        )
+        assert read_error(stolen)
+        cluster.restart_node(cluster.agents[0])
+        wait_until(lambda: "is revoked" in read_error(stolen), "the agent's answer")
+        cluster.run_command("service", "list")

@@ -81,7 +81,7 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
             RouteMap::decode_snapshot(&backup).context("the backup is invalid")?;
             tracing::warn!(
                 "control learns later revocations from the running gateways and the agents. If none \
-                 is left, check `splice key list`"
+                 is left, issue a new key, remove them, and check `splice key list`"
             );
             // The new id keeps the former members from reaching this node.
             let member_id = generate_member_id();

@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc, time::SystemTime};
 
 use splice_api::{ApiError, ErrorCode};
 use splice_identity::{CertificateInfo, Identity, Role};
+use splice_map::KeyUse;
 use splice_proto::id::{InstanceId, ServiceId};
 
 use crate::{consensus::Consensus, keys::describe_key};
@@ -97,6 +98,10 @@ impl Caller {
         matches!(role, Some(Role::Operator | Role::Viewer | Role::Matchmaker))
     }
 
+    pub(super) fn describe_key(&self) -> Option<KeyUse> {
+        self.0.as_deref().and_then(describe_key)
+    }
+
     pub(super) fn needs_redaction(&self) -> bool {
         self.0
             .as_ref()
@@ -108,7 +113,7 @@ impl Caller {
         &self,
         consensus: &Consensus,
     ) -> Result<(), ApiError> {
-        if let Some(key) = self.0.as_deref().and_then(describe_key) {
+        if let Some(key) = self.describe_key() {
             consensus.replica.get_keys().check_key(&key)?;
             consensus.wait_for_barrier().await?;
         }

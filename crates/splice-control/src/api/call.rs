@@ -114,7 +114,12 @@ impl<Query: DeserializeOwned> Call<Query> {
         })?;
         // The status says what a restore waits for.
         if caller.is_user() && head.uri.path() != STATUS {
-            consensus.replica.map.read().await.check_revocations_known()?;
+            consensus
+                .replica
+                .map
+                .read()
+                .await
+                .check_revocations_known(caller.describe_key().as_ref())?;
         }
         Ok((Self { node, consensus, caller, parameter, query, idempotency_key }, body))
     }

@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use splice_api::{
-    AddMemberRequest, ApiError, AuditEntry, AuditQuery, ErrorCode, Member, RestoreQuery,
+    AddMemberRequest, ApiError, AuditEntry, AuditQuery, Committed, ErrorCode, Member, RestoreQuery,
     RestoreResult, Status,
 };
-use splice_map::{Command, FormatVersion, RouteMap};
+use splice_map::{Command, FormatVersion, RecoveryStep, RouteMap};
 
 use super::{
     body::{Binary, Json, NoBody},
@@ -75,9 +75,16 @@ pub(super) async fn restore_backup(
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
     }
-    call.write(match force && can_withhold {
+    let command = match force && can_withhold {
         true => Command::ForceRestore { backup },
         false => Command::Restore { backup },
-    })
-    .await
+    };
+    let result = call.write(command).await?;
+    if let Some(key) = call.caller.describe_key()
+        && call.consensus.read_map().await?.check_revocations_known(Some(&key)).is_err()
+    {
+        let step = RecoveryStep::AdmitRestoringKey { key_id: key.key_id };
+        call.propose_command::<Committed>(step.into(), None).await?;
+    }
+    Ok(result)
 }

@@ -5,23 +5,34 @@ use splice_api::{
 };
 
 use super::restore::MAX_VERSION;
-use crate::{RouteMap, state::Adoption};
+use crate::{KeyUse, RouteMap, state::Adoption};
 
 /// A gateway's connections outlast this many restores.
 const MAX_LOST_INCARNATIONS: usize = 8;
 
 impl RouteMap {
-    /// Fails with `ErrorCode::Unavailable` while a user's key may be revoked unknown to this map.
-    pub fn check_revocations_known(&self) -> Result<(), ApiError> {
-        if self.cluster.adoption.as_ref().is_some_and(|it| it.awaits_revocations) {
-            let message = "the restore is waiting for the nodes to list the revoked keys";
-            return Err(ApiError::new(ErrorCode::Unavailable, message));
+    /// Fails with `ErrorCode::Unavailable` while a user's `key` may be revoked unknown to this map.
+    pub fn check_revocations_known(&self, key: Option<&KeyUse>) -> Result<(), ApiError> {
+        let Some(wait) = &self.cluster.revocation_wait else { return Ok(()) };
+        if key.is_some_and(|key| {
+            key.issued_at_s > wait.restored_at_s
+                || wait.restoring_key_id.as_ref() == Some(&key.key_id)
+        }) {
+            return Ok(());
         }
-        Ok(())
+        let message = "the restore is waiting for the nodes to list the revoked keys. If they are \
+                       lost, remove them with a new key from `splice key issue operator/NAME`";
+        Err(ApiError::new(ErrorCode::Unavailable, message))
     }
 
     pub(super) fn admit_users(&mut self) {
-        self.cluster.adoption.iter_mut().for_each(|it| it.awaits_revocations = false);
+        self.cluster.revocation_wait = None;
+    }
+
+    pub(super) fn admit_restoring_key(&mut self, key_id: String) {
+        if let Some(wait) = &mut self.cluster.revocation_wait {
+            wait.restoring_key_id.get_or_insert(key_id);
+        }
     }
 
     /// A host with instances keeps its registration, because another pool would be refused.
@@ -85,6 +96,7 @@ impl RouteMap {
         }
         let hosts = cluster.hosts.keys().filter(|name| !adoption.answered_hosts.contains(*name));
         cluster.unanswered_hosts = hosts.cloned().collect();
+        cluster.revocation_wait.take_if(|_| adoption.has_revocations);
         let Some(summary) = adoption.get_summary() else { return };
         for (name, host) in &mut cluster.hosts {
             host.is_cordoned = summary.cordoned_hosts.contains(name);
@@ -109,6 +121,7 @@ impl RouteMap {
                 });
             }
         }
+        self.admit_users();
         let known = self.keys().copy_revocations();
         self.get_keys_mut().merge_revocations(inventory.revocations);
         if self.keys().copy_revocations() != known {

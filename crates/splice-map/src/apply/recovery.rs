@@ -59,6 +59,8 @@ pub enum RecoveryStep {
     RecordMoveBudgets(MoveBudgets),
     /// A gateway has heard from the holder that the service has finished in `generation`.
     RecordFinish { service_id: ServiceId, generation: Generation },
+    /// Exempts the key that has restored a backup from the wait for revocations.
+    AdmitRestoringKey { key_id: String },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -174,6 +176,7 @@ impl RouteMap {
                 self.record_instance_inventory(service_id, instance_id, inventory)
             }
             RecoveryStep::RecordMoveBudgets(budgets) => self.cluster.move_budgets = budgets,
+            RecoveryStep::AdmitRestoringKey { key_id } => self.admit_restoring_key(key_id),
             RecoveryStep::AdmitUsers => self.admit_users(),
             RecoveryStep::RecordSilences(silences) => self.cluster.observed_silences = silences,
             RecoveryStep::ProbeHost { service_id, host } => {

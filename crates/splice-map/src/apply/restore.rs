@@ -17,7 +17,7 @@ use crate::{
     Reply, RouteMap, Topic,
     service::{ActivityQuery, Recovery, ServiceRecord},
     snapshot::decode_parts,
-    state::{Adoption, Cluster, Group},
+    state::{Adoption, Cluster, Group, RevocationWait},
 };
 
 /// Exceeds the versions that a cluster commits between a backup and its restore.
@@ -88,7 +88,9 @@ impl RouteMap {
                 .push(format!("add {service_count} services, and adopt every live holder"));
             adoption.is_forced = force;
             if self.cluster.is_version_4() {
-                adoption.awaits_revocations = true;
+                let restored_at_s = self.cluster.time_ms / 1_000;
+                self.cluster.revocation_wait =
+                    Some(RevocationWait { restored_at_s, restoring_key_id: None });
                 // The live QUIC connections depend on it, even if a gateway has registered here.
                 self.cluster.quic_secret = adoption.quic_secret.or(self.cluster.quic_secret);
             }

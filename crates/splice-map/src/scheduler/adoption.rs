@@ -1,7 +1,10 @@
 //! Decides when a restore has waited long enough for the nodes' inventories.
 
 use super::Observation;
-use crate::{Command, RecoveryStep, state::Adoption};
+use crate::{
+    Command, Decision, RecoveryStep,
+    state::{Adoption, Cluster},
+};
 
 pub(super) fn plan_adoption(
     observation: Observation,
@@ -17,11 +20,18 @@ pub(super) fn plan_adoption(
     let has_live_answers = adoption.has_revocations
         && observation.has_elapsed(started_at_ms, observation.config.node_timeout_ms);
     let can_admit_users =
-        adoption.awaits_revocations && (has_every_answer || has_live_answers || is_overdue);
+        cluster.revocation_wait.is_some() && (has_every_answer || has_live_answers);
     let is_due = awaited.is_empty()
         && adoption.losses.is_empty()
         && (is_overdue || adoption.has_all_instances(cluster));
     let steps =
         [(can_admit_users, RecoveryStep::AdmitUsers), (is_due, RecoveryStep::FinishAdoption)];
     steps.into_iter().filter_map(|(is_due, step)| is_due.then(|| step.into())).collect()
+}
+
+/// After an adoption, ends the wait for revocations if each silent host has been removed.
+pub(super) fn plan_user_admission(cluster: &Cluster) -> Option<Decision> {
+    cluster.revocation_wait.as_ref()?;
+    let is_awaited = cluster.unanswered_hosts.iter().any(|name| cluster.hosts.contains_key(name));
+    (!is_awaited).then(|| RecoveryStep::AdmitUsers.into())
 }

@@ -226,7 +226,7 @@ impl Scheduler {
             return adoption::plan_adoption(observation, adoption, self.adoption_started_at_ms);
         }
         self.adoption_started_at_ms = now_ms;
-        let mut decisions = Vec::new();
+        let mut decisions = Vec::from_iter(adoption::plan_user_admission(&map.cluster));
         let budgets = self.config.get_move_budgets();
         if budgets != map.cluster.move_budgets
             && !map.index.join_tokens.is_empty()

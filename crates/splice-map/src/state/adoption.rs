@@ -42,12 +42,18 @@ pub(crate) struct Adoption {
     pub losses: Vec<String>,
     #[serde(with = "As::<Since3>")]
     pub is_forced: bool,
-    /// Nodes may yet report revocations from after the backup, so no user's key can be trusted.
-    #[serde(with = "As::<Since4>")]
-    pub awaits_revocations: bool,
     /// Some node has reported the revocations that it knows.
     #[serde(with = "As::<Since4>")]
     pub has_revocations: bool,
+}
+
+/// Lasts while only silent nodes may know of revocations from after a restored backup.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RevocationWait {
+    /// The lost cluster cannot have revoked a key that was issued after this Unix time.
+    pub restored_at_s: u64,
+    /// The key that the empty cluster has let restore the backup.
+    pub restoring_key_id: Option<String>,
 }
 
 impl Adoption {

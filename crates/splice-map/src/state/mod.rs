@@ -28,7 +28,7 @@ use splice_proto::{
 };
 
 pub(crate) use self::{
-    adoption::{Adoption, iter_placements},
+    adoption::{Adoption, RevocationWait, iter_placements},
     allocator::Allocator,
     group::{GatewayRecord, Group},
     history::{CommandDigest, History},
@@ -101,6 +101,8 @@ pub(crate) struct Cluster {
     pub is_unused: bool,
     #[serde(with = "As::<crate::Since4>")]
     pub move_budgets: crate::MoveBudgets,
+    #[serde(with = "As::<crate::Since4>")]
+    pub revocation_wait: Option<RevocationWait>,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -1,7 +1,7 @@
 //! Restores of a backup that the cluster has outdated in one respect.
 
 use splice_api::*;
-use splice_map::{Command, KeyUse};
+use splice_map::{Command, KeyUse, RecoveryStep};
 
 use crate::{
     fleet::*,
@@ -168,10 +168,10 @@ fn users_wait_until_a_node_has_listed_the_revocations() {
     let lost = LostCluster::start_restore(&mut fleet, &backup);
     fleet.silence_nodes(&["h0", "h1", "h2", "g0", "g1"]);
     lost.run_for(&mut fleet, 5_000, &[]);
-    assert!(fleet.map.check_revocations_known().is_err());
+    assert!(fleet.map.check_revocations_known(Some(&key)).is_err());
     fleet.silence_nodes(&["h0", "h1", "h2", "g0"]);
     lost.run_for(&mut fleet, 100, &[]);
-    assert!(fleet.map.check_revocations_known().is_ok());
+    assert!(fleet.map.check_revocations_known(Some(&key)).is_ok());
     assert!(fleet.map.keys().check_key(&key).is_err());
 }
 
@@ -334,4 +334,42 @@ fn join_to_an_empty_cluster_can_be_repeated_until_it_has_had_a_service() {
     fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
     fleet.apply(build_deletion("s0")).unwrap();
     assert_eq!(get_code(&fleet), ErrorCode::Unauthenticated);
+}
+
+#[test]
+fn older_keys_wait_for_silent_hosts_until_one_answers_or_all_are_removed() {
+    for are_hosts_lost in [false, true] {
+        let mut fleet = Fleet::with_service();
+        let lost = {
+            let backup = fleet.map.encode_snapshot();
+            LostCluster::start_restore(&mut fleet, &backup)
+        };
+        let list_admitted = |fleet: &Fleet| {
+            [("older", 0), ("restoring", 0), ("newer", 10)].map(|(key_id, issued_at_s)| {
+                let key =
+                    KeyUse { subject: "operator/a".into(), key_id: key_id.into(), issued_at_s };
+                fleet.map.check_revocations_known(Some(&key)).is_ok()
+            })
+        };
+        fleet.apply(RecoveryStep::AdmitRestoringKey { key_id: "restoring".into() }.into()).unwrap();
+        let hosts = ["h0", "h1", "h2"];
+        fleet.silence_nodes(&["h0", "h1", "h2", "g0", "g1"]);
+        lost.run_for(&mut fleet, 60_000, &hosts);
+        assert_eq!(list_admitted(&fleet), [false, true, true]);
+        for name in ["g0", "g1"] {
+            fleet.apply(Command::RemoveGateway { name: name.into() }).unwrap();
+        }
+        lost.run_for(&mut fleet, 1_000, &hosts);
+        assert!(fleet.map.list_revisions("s0").is_ok(), "the adoption has not finished");
+        assert_eq!(list_admitted(&fleet), [false, true, true]);
+        if are_hosts_lost {
+            for name in hosts {
+                fleet.apply(Command::RemoveHost { name: name.into(), force: true }).unwrap();
+            }
+        } else {
+            fleet.silence_nodes(&["h0", "h1", "g0", "g1"]);
+        }
+        lost.run_for(&mut fleet, 100, &hosts);
+        assert_eq!(list_admitted(&fleet), [true; 3]);
+    }
 }

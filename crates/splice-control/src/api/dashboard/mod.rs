@@ -101,10 +101,12 @@ async fn authenticate_request(
             "open the link that `splice dashboard` prints",
         ));
     }
-    if !has_session
-        && request.uri().path() == OVERVIEW_PATH
+    // A session may be one that a later revocation has ended.
+    let own_key = caller.describe_key().filter(|_| !has_session);
+    if request.uri().path() == OVERVIEW_PATH
         && let Ok(consensus) = node.get_consensus()
-        && let Err(error) = consensus.replica.map.read().await.check_revocations_known()
+        && let Err(error) =
+            consensus.replica.map.read().await.check_revocations_known(own_key.as_ref())
     {
         return build_error_response(error);
     }
