@@ -4,12 +4,13 @@ import json
 import shutil
 import socket
 import ssl
+import subprocess
 import urllib.error
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, run_dev_cluster, run_splice, wait_until
+from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
 from node_maintenance import reload_node, rotate_authority
 from test_recovery import connect_to_new_service
 
@@ -148,3 +149,26 @@ def test_issued_and_reloaded_keys_are_recorded(tmp_path: Path) -> None:
         cluster.run_command("key", "revoke", old_key_id)
         connect_to_new_service(cluster, "later").verify_request()
         client.verify_request()
+
+
+def test_revocation_covers_an_unused_key_from_its_own_fast_clock(tmp_path: Path) -> None:
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        pytest.skip("libfaketime is not installed")
+    clock = ["env", f"LD_PRELOAD={library}", "FAKETIME=+30m", "DONT_FAKE_MONOTONIC=1"]
+    with run_dev_cluster(tmp_path, "--control-nodes=1", "--gateways=1", "--hosts=1") as cluster:
+
+        def run_with_fast_clock(*arguments: str) -> None:
+            command = [*clock, SPLICE_BINARY, f"--config={cluster.operator_config}", *arguments]
+            subprocess.run(command, check=True, timeout=60)
+
+        issue = ["key", "issue", "viewer/bob", f"--directory={tmp_path}"]
+        use = [f"--config={tmp_path / 'users/viewer-bob/operator.toml'}", "service", "list"]
+        [control] = cluster.control_nodes
+        control.kill()
+        run_with_fast_clock(*issue)
+        cluster.restart_node(control)
+        run_with_fast_clock("key", "revoke", "viewer/bob")
+        assert "is revoked" in run_splice(*use, check=False).stderr
+        run_with_fast_clock(*issue)
+        run_splice(*use)

@@ -1,10 +1,17 @@
 //! One API call.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Method, StatusCode, body::Incoming, header::CONTENT_TYPE};
+use hyper::{
+    Method, StatusCode,
+    body::Incoming,
+    header::{CONTENT_TYPE, DATE},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use splice_api::{
     ApiError, ErrorCode,
@@ -27,6 +34,7 @@ pub struct Request<'a> {
     body: Bytes,
     content_type: Option<&'static str>,
     idempotency_key: Option<String>,
+    date: Option<SystemTime>,
     timeout: Duration,
     /// How long the node may hold a long poll.
     wait: Duration,
@@ -76,6 +84,11 @@ impl<'a> Request<'a> {
         Self { idempotency_key: Some(key.into()), ..self }
     }
 
+    /// Sets the `Date` header, which tells control this machine's time.
+    pub fn date(self, date: SystemTime) -> Self {
+        Self { date: Some(date), ..self }
+    }
+
     /// Sends the call and decodes the JSON response.
     pub async fn send<T: DeserializeOwned>(&self) -> Result<T, Error> {
         serde_json::from_slice(&self.send_for_bytes().await?).map_err(Error::Decoding)
@@ -101,6 +114,7 @@ impl<'a> Request<'a> {
             path_and_query: path,
             body: Bytes::new(),
             content_type: None,
+            date: None,
             timeout: client.timeout,
             wait: Duration::ZERO,
             encoding_error: None,
@@ -164,6 +178,9 @@ impl<'a> Request<'a> {
         }
         if let Some(key) = &self.idempotency_key {
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, key);
+        }
+        if let Some(date) = self.date {
+            builder = builder.header(DATE, httpdate::fmt_http_date(date));
         }
         let request = builder.body(Full::new(self.body.clone())).map_err(|error| {
             ApiError::new(ErrorCode::InvalidRequest, format!("{uri:?}: {error}"))

@@ -1,6 +1,6 @@
 //! `splice key`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::SystemTime};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -60,7 +60,8 @@ pub async fn run_command(session: &Session, command: KeyCommand) -> Result<()> {
                 }
                 false => format!("revoked key {target}"),
             };
-            let request = client.post(path::REVOCATIONS).query(&ForceQuery { force });
+            let request =
+                client.post(path::REVOCATIONS).query(&ForceQuery { force }).date(SystemTime::now());
             let committed =
                 commit_unless_live(&request.json(&RevocationRequest { target })).await?;
             output.print(&committed, |_| message)

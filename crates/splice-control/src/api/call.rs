@@ -1,11 +1,14 @@
 //! What a handler gets: one authorized and decoded request.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use axum::{
     RequestPartsExt,
     extract::{self, RawPathParams, Request},
-    http::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE},
+    http::header::{DATE, IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splice_api::{
@@ -48,6 +51,8 @@ pub(super) struct Call<Query = NoQuery> {
     pub parameter: String,
     pub query: Query,
     pub idempotency_key: Option<String>,
+    /// The caller's time, from a valid `Date` header.
+    pub date: Option<SystemTime>,
 }
 
 impl<Query: DeserializeOwned> Call<Query> {
@@ -121,7 +126,9 @@ impl<Query: DeserializeOwned> Call<Query> {
                 .await
                 .check_revocations_known(caller.describe_key().as_ref())?;
         }
-        Ok((Self { node, consensus, caller, parameter, query, idempotency_key }, body))
+        let date =
+            head.headers.get(DATE).and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
+        Ok((Self { node, consensus, caller, parameter, query, idempotency_key, date }, body))
     }
 }
 

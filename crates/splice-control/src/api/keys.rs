@@ -43,10 +43,11 @@ pub(super) async fn revoke_keys(
         check_no_clients(&call, name).await?;
     }
     let kept_key_id = call.caller.0.as_ref().map(|certificate| certificate.key_id.clone());
-    // The caller's certificate may show that the clock of the issuing machine is ahead.
+    // The caller's certificate or time may show that the clock of the issuing machine is ahead.
     let now = SystemTime::now();
     let issued_at = call.caller.0.as_ref().map_or(now, |certificate| certificate.issued_at);
-    let issuer_time = issued_at.clamp(now, now + CLOCK_SKEW_ALLOWANCE);
+    let issuer_time =
+        issued_at.max(call.date.unwrap_or(now)).clamp(now, now + CLOCK_SKEW_ALLOWANCE);
     let min_issue_time_s = Some(to_unix_seconds(issuer_time + ISSUE_TIME_RESOLUTION));
     // A key that is issued after the reply must have a later issue time.
     let delay = sleep(if target.contains('/') { ISSUE_TIME_RESOLUTION } else { Duration::ZERO });
