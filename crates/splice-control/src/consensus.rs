@@ -68,6 +68,8 @@ pub(crate) struct LeaderState {
 
 pub(crate) struct AcceptedDisk {
     pub database: Database,
+    /// Nothing has shown that the disk's cluster of one node has not grown since.
+    pub may_have_grown: bool,
     pub election_floor: Option<LogId>,
 }
 
@@ -79,7 +81,7 @@ impl Consensus {
         metrics: &Metrics,
         disk: AcceptedDisk,
     ) -> anyhow::Result<Arc<Self>> {
-        let AcceptedDisk { database, election_floor } = disk;
+        let AcceptedDisk { database, election_floor, .. } = disk;
         let member_id = database.header.member_id;
         let mark = MarkFile::create(&certificates.mark_file, &database.header, election_floor)?;
         let log = LogStore::start(database, mark, metrics.disk_commit_seconds.clone())?;

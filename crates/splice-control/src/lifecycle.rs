@@ -33,6 +33,8 @@ use crate::{
 
 const RAFT_WORKER_COUNT: usize = 3;
 const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Within this many election timeouts, a leader or a candidate calls each member that it reaches.
+const GROWTH_CHECK_TIMEOUT_COUNT: u32 = 6;
 /// Lets the error responses of calls in flight leave before a failed node exits.
 const EXIT_DELAY: Duration = Duration::from_millis(100);
 
@@ -141,6 +143,7 @@ fn open_disk(config: &Config) -> anyhow::Result<(Option<Database>, Position)> {
 impl Node {
     async fn run_member(self: &Arc<Self>, database: Option<Database>) -> anyhow::Result<()> {
         let (node, disk) = (self.clone(), accept_disk(self, database).await?);
+        let may_have_grown = disk.may_have_grown;
         let start_consensus = async move {
             let Self { config, certificates, connector, metrics, .. } = &*node;
             Consensus::start(config, certificates, connector, metrics, disk).await
@@ -152,7 +155,7 @@ impl Node {
             tokio::join!(
                 consensus.record_own_keys(&node.certificates),
                 limit_log_size(&consensus.raft, &consensus.log),
-                enable_elections(&consensus),
+                enable_elections(&consensus, may_have_grown),
                 request_promotion(&node, &consensus),
                 consensus.run_scheduler(node.scheduler_config.subscribe()),
                 observe_raft(&node, &consensus),
@@ -164,7 +167,7 @@ impl Node {
             () = self.get_consensus()?.fork_detection.notified() => {
                 Database::rename_as_forked(&self.config.data_directory)?;
                 bail!(
-                    "the disk was a copy from before the cluster grew, and the writes since this \
+                    "the disk was a copy from before the cluster grew, and any writes since this \
                      start are lost: list the other members in control_addresses, and start the \
                      node again to rejoin"
                 )
@@ -212,7 +215,12 @@ impl Node {
     }
 }
 
-async fn enable_elections(consensus: &Consensus) {
+async fn enable_elections(consensus: &Consensus, may_have_grown: bool) {
+    if may_have_grown {
+        let delay = consensus.election_timeout * GROWTH_CHECK_TIMEOUT_COUNT;
+        tracing::info!(?delay, "waiting for calls from any members that the disk does not name");
+        sleep(delay).await;
+    }
     while consensus.log.get_position().1 < consensus.election_floor {
         sleep(FLOOR_CHECK_INTERVAL).await;
     }

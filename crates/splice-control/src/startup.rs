@@ -53,7 +53,11 @@ pub(crate) async fn accept_disk(
     if let Some(mark) = &mark
         && let Some(database) = database.take_if(|database| mark.is_reached_by(&database.header))
     {
-        return Ok(AcceptedDisk { database, election_floor: mark.election_floor });
+        return Ok(AcceptedDisk {
+            database,
+            election_floor: mark.election_floor,
+            may_have_grown: false,
+        });
     }
 
     let mut addresses = list_addresses(&own.position.membership);
@@ -87,7 +91,11 @@ pub(crate) async fn accept_disk(
                     drop(database);
                     let database =
                         Database::create(&node.config.data_directory, own.member_id, &[])?;
-                    return Ok(AcceptedDisk { database, election_floor: None });
+                    return Ok(AcceptedDisk {
+                        database,
+                        election_floor: None,
+                        may_have_grown: false,
+                    });
                 }
                 (Err(error), Err(reason)) => node.set_state(Err(format!("{reason}, and {error}"))),
                 (Err(_), Ok(_)) => {}
@@ -98,7 +106,13 @@ pub(crate) async fn accept_disk(
         {
             database.header.history_id = rand::random();
             database.commit(bound.higher_vote.map(Change::SaveVote).as_slice())?;
-            return Ok(AcceptedDisk { database, election_floor: bound.last_log_id });
+            let may_have_grown =
+                own.position.membership.nodes().count() == 1 && planned_members.is_empty();
+            return Ok(AcceptedDisk {
+                database,
+                election_floor: bound.last_log_id,
+                may_have_grown,
+            });
         }
         sleep(retry_interval).await;
         retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);

@@ -64,6 +64,10 @@ pub fn initialize_cluster<'a>(
     let members = list_control_nodes(directory, topology);
     if is_new_cluster {
         splice_control::bootstrap_cluster(&members)?;
+        // A test cluster starts at once, so its only member need not listen for later ones.
+        if let ([(peer, data_directory)], Purpose::Test) = (&members[..], purpose) {
+            splice_control::record_planned_members(data_directory, std::slice::from_ref(peer))?;
+        }
     } else if purpose != Purpose::Test && nodes.iter().any(|node| node.control_address().is_some())
     {
         // A founder that is installed again from its directory must not start without these.

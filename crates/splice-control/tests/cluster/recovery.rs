@@ -202,18 +202,41 @@ async fn sigterm_transfers_leadership_and_exits_cleanly() {
     assert_ne!(cluster.find_leader().await, leader);
 }
 
+async fn add_two_members(cluster: &mut Cluster) {
+    for index in 1..3 {
+        cluster.create_node().await.start();
+        let node = &cluster.nodes[index];
+        wait_until("the refusal", async || node.read_log().contains("must add it")).await;
+        let request = AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
+        cluster.operator.post(path::MEMBERS).json(&request).send_for_bytes().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn disk_of_the_only_member_accepts_no_write_before_later_members_can_call() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.nodes[0].kill();
+    cluster.nodes[0].save_disk();
+    cluster.nodes[0].start();
+    add_two_members(&mut cluster).await;
+    cluster.nodes[0].kill_and_remove_mark();
+    create_service(&cluster.operator, "kept").await.unwrap();
+    cluster.isolate_node(Some(0));
+    let founder = &mut cluster.nodes[0];
+    founder.restore_disk();
+    founder.config.election_timeout_ms = 8_000;
+    founder.start();
+    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
+    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+    cluster.isolate_node(None);
+    wait_until("the exit", async || cluster.nodes[0].read_log().contains("cluster grew")).await;
+}
+
 #[tokio::test]
 async fn disk_from_before_the_cluster_grew_leaves_no_second_cluster() {
     for is_growth_recorded in [true, false] {
         let mut cluster = Cluster::start(1).await;
-        for index in 1..3 {
-            cluster.create_node().await.start();
-            let node = &cluster.nodes[index];
-            wait_until("the refusal", async || node.read_log().contains("must add it")).await;
-            let request =
-                AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
-            cluster.operator.post(path::MEMBERS).json(&request).send_for_bytes().await.unwrap();
-        }
+        add_two_members(&mut cluster).await;
         cluster.nodes[0].kill_and_remove_mark();
         create_service(&cluster.operator, "kept").await.unwrap();
         let peers: Vec<_> = cluster.nodes.iter().map(|node| node.peer.clone()).collect();
