@@ -1,13 +1,32 @@
 """Commands that would harm others are refused, and figures say when they are incomplete."""
 
+import json
+import re
 import socket
+from pathlib import Path
 
 from playwright.sync_api import Browser, expect
 
 from cluster import LEDGER_COMMAND, Cluster, run_splice, wait_until
 from lab import Lab
+from sidecar_commands import build_python_command, wrap_in_sidecar
 from test_recovery import connect_to_new_service
 from test_status import open_dashboard
+
+SLOW_FAILURE_SERVICE = """
+import time
+from splice_sdk import Service, run
+
+class Room(Service):
+    def snapshot(self):
+        return b""
+
+    def restore(self, snapshot):
+        time.sleep(0.5)
+        raise ValueError("incompatible snapshot")
+
+run(Room)
+"""
 
 
 def test_live_gateway_is_removed_or_revoked_only_by_force(isolated_cluster: Cluster) -> None:
@@ -80,3 +99,39 @@ def test_figures_of_silent_nodes_are_marked_and_lost_clients_are_counted(
     wait_until(lambda: not cluster.run_json("top")[0]["is_cpu_unknown"], "a report")
     cluster.get_node(cluster.get_holder("ledger")["host"]).kill()
     wait_until(lambda: cluster.run_json("top")[0]["is_cpu_unknown"], "the agent's timeout")
+
+
+def test_dashboard_marks_presumed_and_incomplete_resets(
+    isolated_cluster: Cluster, browser: Browser
+) -> None:
+    cluster = isolated_cluster
+    client = connect_to_new_service(cluster, "ledger")
+    wait_until(lambda: cluster.run_json("top")[0]["connection_count"], "a report")
+    client.verify_request()
+    measurements = json.loads(cluster.call_api("/dashboard/overview"))["measurements"]
+    assert measurements["resets_complete_since_ms"]
+    with open_dashboard(cluster, browser) as page:
+        gap = page.locator("#resets-gap")
+        expect(gap).to_contain_text("Incomplete before the election")
+        first_gap = gap.inner_text()
+        cluster.gateways[0].kill()
+        expect(page.locator("#resets td")).to_have_text(["gateway_lost (presumed)", "1", "1"])
+        cluster.get_leader().kill()
+        expect(gap).not_to_have_text(first_gap)
+        expect(gap).to_contain_text("Incomplete before the election")
+
+
+def test_dashboard_shows_the_stall_of_an_aborted_move(
+    isolated_cluster: Cluster, browser: Browser, tmp_path: Path
+) -> None:
+    cluster, script = isolated_cluster, tmp_path / "room.py"
+    script.write_text(SLOW_FAILURE_SERVICE)
+    cluster.create_service("room", "tcp", command=wrap_in_sidecar(build_python_command(script)))
+    move = json.loads(cluster.run_command("--json", "move", "room", check=False).stdout)
+    assert move["outcome"] == "aborted"
+    assert move["aborted_stall_us"] >= 500_000
+    with open_dashboard(cluster, browser) as page:
+        expect(page.locator("#stall-percentiles")).to_contain_text("Measured moves: 1,")
+        stall = page.locator("#stall-percentiles").inner_text().rpartition("max ")[2]
+        assert float(re.sub("[^0-9.]", "", stall)) >= 500
+        expect(page.locator("#failures")).to_contain_text(stall)

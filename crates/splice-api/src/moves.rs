@@ -126,6 +126,9 @@ pub struct Move {
     /// The map version that committed the new holder.
     pub committed_version: Option<MapVersion>,
     pub statistics: Option<HandoverStatistics>,
+    /// The longest freeze of the source in an attempt that was aborted.
+    #[serde(default)]
+    pub aborted_stall_us: Option<u64>,
     /// The old address is free and, unless this is a readdress, the old process has exited.
     pub is_source_freed: bool,
     pub requested_at_ms: u64,

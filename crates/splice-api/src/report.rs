@@ -48,6 +48,9 @@ pub enum InstanceReport {
         /// The value of `Move::is_service_fault`.
         #[serde(default)]
         is_service_fault: bool,
+        /// For how long the source has paused its clients, if it has.
+        #[serde(default)]
+        stall_us: Option<u64>,
     },
     /// It holds the service at `epoch`. A promoted replica reports this once it has restored.
     Active { epoch: Epoch },

@@ -23,7 +23,7 @@ pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep, TemplateCommand, WatchStep};
 pub use command::{Applied, Command, Decision, Proposal, Relocation, Reply, TokenHash, Topic};
 pub use format::{DecodeError, FormatVersion, Since2, Since3, Since4, Stored};
 pub use map::RouteMap;
-pub use scheduler::{MoveBudgets, Scheduler, SchedulerConfig};
+pub use scheduler::{LostConnections, MoveBudgets, Scheduler, SchedulerConfig};
 pub use service::{HolderFault, OwnershipStep, ReplicaStep};
 pub use snapshot::SnapshotError;
 pub use state::{KeyRegistry, KeyUse, ObservedSilences};

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use splice_api::{EVENT_RETENTION, EventDetail, GatewayEventReport};
+use splice_map::LostConnections;
 use splice_proto::{
     frame::AbortReason,
     id::{Epoch, InstanceId},
@@ -15,7 +16,8 @@ const MAX_STALLS: usize = 20_000;
 const MAX_RESET_BUCKETS: usize = 200_000;
 const BUCKET_MS: u64 = 60_000;
 const RECENT_PERIOD_MS: u64 = 5 * BUCKET_MS;
-const RETENTION_MS: u64 = EVENT_RETENTION.as_millis() as u64;
+const PRESUMED_LOSS_REASON: &str = "gateway_lost (presumed)";
+pub(super) const RETENTION_MS: u64 = EVENT_RETENTION.as_millis() as u64;
 
 type Target = (InstanceId, Epoch);
 
@@ -84,19 +86,25 @@ impl EventHistory {
     }
 
     /// Counts the resets of `service`, or of all services. `losses` are those that no gateway could
-    /// report, each with its time.
+    /// report.
     pub fn count_resets(
         &self,
         service: Option<&str>,
-        losses: &[(u64, u64)],
+        losses: &[LostConnections],
         now_ms: u64,
     ) -> Vec<ResetCount> {
         let mut totals = BTreeMap::<&str, [u64; 2]>::new();
         let reported = (self.reset_counts.iter())
             .filter(|((_, name, _), _)| service.is_none() || service == name.as_deref())
             .map(|((minute, _, reason), &count)| (*minute, reason.as_str(), count));
-        let lost = (losses.iter())
-            .map(|&(at_ms, count)| (at_ms / BUCKET_MS, AbortReason::GatewayLost.as_str(), count));
+        let lost = losses.iter().map(|loss| {
+            let reason = if loss.is_presumed {
+                PRESUMED_LOSS_REASON
+            } else {
+                AbortReason::GatewayLost.as_str()
+            };
+            (loss.at_ms / BUCKET_MS, reason, loss.count)
+        });
         for (minute, reason, count) in reported.chain(lost) {
             for (index, period_ms) in [RECENT_PERIOD_MS, RETENTION_MS].into_iter().enumerate() {
                 if is_within(minute, period_ms, now_ms) {

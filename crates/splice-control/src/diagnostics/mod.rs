@@ -40,6 +40,9 @@ pub(crate) struct MeasurementQuery {
 pub(crate) struct Measurements {
     pub loads: Vec<ServiceLoad>,
     pub resets: Vec<ResetCount>,
+    /// The leader's election, while `resets` may lack those of gateways that ended before it.
+    #[serde(default)]
+    pub resets_complete_since_ms: Option<u64>,
     /// By gateway.
     pub connection_counts: BTreeMap<String, u64>,
     /// One for each target.
@@ -113,6 +116,8 @@ impl Consensus {
             Measurements {
                 loads,
                 resets: events.count_resets(service, &losses, now_ms),
+                resets_complete_since_ms: Some(scheduler.get_start_time_ms())
+                    .filter(|time_ms| now_ms < time_ms + events::RETENTION_MS),
                 connection_counts: service_id
                     .map(|id| scheduler.count_connections(id))
                     .unwrap_or_default(),

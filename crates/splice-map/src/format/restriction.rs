@@ -22,8 +22,8 @@ impl Command {
             Self::InstanceReports { reports, .. } => {
                 reports.retain(|report| has_variant(version, report, [12, 18]));
                 for report in reports {
-                    if let InstanceReport::Aborted { is_service_fault, .. } = report {
-                        *is_service_fault = false;
+                    if let InstanceReport::Aborted { is_service_fault, stall_us, .. } = report {
+                        (*is_service_fault, *stall_us) = (false, None);
                     }
                 }
                 true

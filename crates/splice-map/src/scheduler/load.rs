@@ -48,6 +48,14 @@ struct GatewayLoss {
     is_settled: bool,
 }
 
+/// The connections that one gateway had when it fell silent or restarted.
+pub struct LostConnections {
+    pub at_ms: u64,
+    pub count: u64,
+    /// The gateway is still silent, and may only be paused or cut off.
+    pub is_presumed: bool,
+}
+
 #[derive(Default)]
 struct CpuUsage {
     cores: Option<f64>,
@@ -189,9 +197,9 @@ impl Scheduler {
         counts.filter(|(_, count)| *count > 0).collect()
     }
 
-    /// Returns the time and the number of the connections of `service`, or of all services, that
-    /// each crashed or silent gateway has taken with it.
-    pub fn list_lost_connections(&self, service: Option<ServiceId>) -> Vec<(u64, u64)> {
+    /// Returns the connections of `service`, or of all services, that each crashed or silent gateway
+    /// has taken with it since [`Self::get_start_time_ms`].
+    pub fn list_lost_connections(&self, service: Option<ServiceId>) -> Vec<LostConnections> {
         let count_connections = |loss: &GatewayLoss| {
             let counts = loss.connection_counts.iter();
             counts
@@ -199,8 +207,17 @@ impl Scheduler {
                 .map(|(_, count)| count)
                 .sum()
         };
-        let losses = self.loads.losses.iter().map(|loss| (loss.at_ms, count_connections(loss)));
-        losses.filter(|&(_, count)| count > 0).collect()
+        let losses = self.loads.losses.iter().map(|loss| LostConnections {
+            at_ms: loss.at_ms,
+            count: count_connections(loss),
+            is_presumed: !loss.is_settled,
+        });
+        losses.filter(|it| it.count > 0).collect()
+    }
+
+    /// Returns when this leader began to observe the nodes.
+    pub fn get_start_time_ms(&self) -> u64 {
+        self.started_at_ms
     }
 
     /// Records a report from the gateway `name`.

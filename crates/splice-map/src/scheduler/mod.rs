@@ -34,7 +34,6 @@ use splice_api::{
 };
 use splice_proto::id::{InstanceId, ServiceId};
 
-pub use self::config::{MoveBudgets, SchedulerConfig};
 use self::{
     canaries::ProvenBatches,
     client_errors::ErrorLog,
@@ -48,6 +47,10 @@ use self::{
     rebalance::Rebalancer,
     registration::PendingRegistrations,
     steering::SteeringPlanner,
+};
+pub use self::{
+    config::{MoveBudgets, SchedulerConfig},
+    load::LostConnections,
 };
 use crate::{Command, Decision, RouteMap};
 
@@ -79,6 +82,7 @@ pub struct Scheduler {
     proven_batches: ProvenBatches,
     monitors: Monitors,
     random: ChaCha12Rng,
+    started_at_ms: u64,
     planned_at_ms: u64,
     /// The time of the last plan outside an adoption.
     adoption_started_at_ms: u64,
@@ -129,6 +133,7 @@ impl Scheduler {
             proven_batches: ProvenBatches::default(),
             monitors: Monitors::default(),
             random: ChaCha12Rng::seed_from_u64(seed),
+            started_at_ms: now_ms,
             planned_at_ms: now_ms,
             adoption_started_at_ms: now_ms,
             liveness_checked_at_ms: now_ms,

@@ -132,6 +132,7 @@ impl MoveRecord {
             epoch: None,
             committed_version: None,
             statistics: None,
+            aborted_stall_us: None,
             is_source_freed: false,
             requested_at_ms: cluster.time_ms,
             admitted_at_ms: None,

@@ -37,8 +37,12 @@ impl ServiceRecord {
             InstanceReport::Released { epoch, statistics } => {
                 self.handle_released(instance_id, epoch, statistics, cluster);
             }
-            InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault } => {
+            InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault, stall_us } => {
                 if self.is_holder(instance_id) {
+                    if let Some(record) = self.find_move_by_epoch(epoch) {
+                        let longest_us = &mut record.status.aborted_stall_us;
+                        *longest_us = stall_us.max(*longest_us);
+                    }
                     let reason = truncate_reason(reason);
                     self.record_restore_failure(epoch, &reason, cluster);
                     let failure = AttemptFailure { reason, is_retryable, is_service_fault };

@@ -405,6 +405,7 @@ pub fn build_abort(grant: &Grant, is_retryable: bool) -> InstanceReport {
         reason: "deadline".into(),
         is_retryable,
         is_service_fault: false,
+        stall_us: None,
     }
 }
 

@@ -805,7 +805,13 @@ fn program_that_failed_to_restore_the_state_is_no_replica() {
     let reason = "the target cannot restore the checkpoint: KeyError".to_owned();
     fleet.report(
         holder_id,
-        InstanceReport::Aborted { epoch, reason, is_retryable: false, is_service_fault: true },
+        InstanceReport::Aborted {
+            epoch,
+            reason,
+            is_retryable: false,
+            is_service_fault: true,
+            stall_us: None,
+        },
     );
     fleet.paused_instances.clear();
     fleet.apply(set_replicas(1)).unwrap();

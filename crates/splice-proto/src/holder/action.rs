@@ -1,6 +1,6 @@
 //! What a holder asks its driver to do.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::{
     frame::AbortReason,
@@ -25,8 +25,8 @@ pub enum Action<T> {
     /// A readdress begins: listen on the placement, then call `handle_bound` or `abort_move`.
     Bind(Placement),
     /// The move or readdress will never happen. Drop the transfer, resume service code if it was
-    /// frozen, and report to control.
-    Aborted { epoch: Epoch, failure: MoveFailure },
+    /// frozen, and report to control. Clients have been stalled since `pause_time`.
+    Aborted { epoch: Epoch, failure: MoveFailure, pause_time: Option<Instant> },
     /// `target` holds the service. Tell it, unless this is a readdress, and report to control.
     Released { target: Placement, freeze_duration: Duration },
     /// The placement of `epoch` keeps redirecting for a gateway that has not followed. Report to control.

@@ -162,7 +162,13 @@ impl<T> Holder<T> {
 
     /// Aborts the move to `epoch` and thaws, unless that move has been released.
     pub fn abort_move(&mut self, epoch: Epoch, failure: MoveFailure) {
-        let Some(&mut Handover { grant, .. }) = self.find_handover(epoch) else { return };
+        let Some(&mut Handover { grant, step, .. }) = self.find_handover(epoch) else { return };
+        let pause_time = match step {
+            HandoverStep::Quiescing { pause_time } | HandoverStep::Frozen { pause_time } => {
+                Some(pause_time)
+            }
+            _ => None,
+        };
         self.phase = Phase::Holding(None);
         if self.is_readdress(&grant) {
             self.close_links(CloseReason::Obsolete, |link| {
@@ -170,7 +176,7 @@ impl<T> Holder<T> {
             });
             self.actions.push_back(Action::Unbind(grant.target));
         }
-        self.actions.push_back(Action::Aborted { epoch, failure });
+        self.actions.push_back(Action::Aborted { epoch, failure, pause_time });
         self.answer_links();
         for (_, link) in self.links.iter_mut() {
             let Some(tunnel) = find_tunnel(&mut self.tunnels, link.attached_tunnel_id()) else {

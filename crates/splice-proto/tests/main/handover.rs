@@ -23,8 +23,10 @@ fn assert_stream_works(fixture: &mut Fixture) {
     assert_eq!(fixture.at_gateway.aborted, []);
 }
 
-fn assert_aborted(fixture: &Fixture, failure: MoveFailure) {
-    assert!(fixture.actions.contains(&(0, Action::Aborted { epoch: Epoch(1), failure })));
+fn assert_aborted(fixture: &Fixture, expected: MoveFailure) {
+    assert!(fixture.actions.iter().any(|action| {
+        matches!(action, (0, Action::Aborted { epoch: Epoch(1), failure, .. }) if *failure == expected)
+    }));
 }
 
 #[test]
@@ -287,6 +289,7 @@ fn quiescing_and_freezing_share_one_timeout() {
         let mut fixture = Fixture::new();
         fixture.grant_move(0);
         fixture.instances[0].start_pause(Epoch(1), fixture.now);
+        let pause_time = Some(fixture.now);
         fixture.advance_time(Duration::from_millis(950));
         assert!(fixture.instances[0].handover_step(Epoch(1)).is_some());
         if should_freeze {
@@ -294,7 +297,11 @@ fn quiescing_and_freezing_share_one_timeout() {
         }
         fixture.advance_time(Duration::from_millis(50));
         let failure = MoveFailure::FreezeTimeout(Duration::from_secs(1));
-        assert!(fixture.actions.contains(&(0, Action::Aborted { epoch: Epoch(1), failure })));
+        assert!(
+            fixture
+                .actions
+                .contains(&(0, Action::Aborted { epoch: Epoch(1), failure, pause_time }))
+        );
     }
 }
 

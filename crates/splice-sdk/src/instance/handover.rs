@@ -137,14 +137,20 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
     }
 
-    pub(super) fn handle_aborted(&mut self, epoch: Epoch, failure: &MoveFailure) -> InstanceReport {
+    pub(super) fn handle_aborted(
+        &mut self,
+        epoch: Epoch,
+        failure: &MoveFailure,
+        pause_time: Option<Instant>,
+    ) -> InstanceReport {
         tracing::warn!(%epoch, %failure, "aborted the handover");
         self.end_transfer();
         self.move_protection.is_abort_deferred = true;
         self.dispatch_deferred_abort();
         let (reason, is_retryable) = (failure.to_string(), failure.is_retryable());
         let is_service_fault = failure.is_service_fault();
-        InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault }
+        let stall_us = pause_time.map(|time| (self.context.read_clock() - time).as_micros() as u64);
+        InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault, stall_us }
     }
 
     pub(super) fn handle_released(&mut self, release: Release) -> InstanceReport {

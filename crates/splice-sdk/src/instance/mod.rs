@@ -286,8 +286,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     Ok(()) => self.context.holder.handle_bound(placement.epoch),
                     Err(error) => self.fail_move(placement.epoch, error),
                 },
-                Action::Aborted { epoch, failure } => {
-                    driver.queue_report(self.handle_aborted(epoch, &failure));
+                Action::Aborted { epoch, failure, pause_time } => {
+                    driver.queue_report(self.handle_aborted(epoch, &failure, pause_time));
                 }
                 Action::Released { target, freeze_duration } => {
                     self.start_release(target.epoch, freeze_duration, driver);

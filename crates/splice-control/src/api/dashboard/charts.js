@@ -60,15 +60,24 @@ function renderHistogram(stallsMs) {
 
 export function renderStalls(moves) {
   const samples = moves
-    .filter((move) => move.mode === "move" && (move.statistics || move.gatewayStallUs != null))
-    .map((move) => ({
+    .flatMap((move) => {
+      const releaseUs = move.gatewayStallUs ?? move.statistics?.stall_us;
+      const isMeasured = move.gatewayStallUs != null;
+      return [
+        { move, stallUs: move.mode === "move" ? releaseUs : null, isMeasured },
+        { move, stallUs: move.aborted_stall_us, isAborted: true },
+      ];
+    })
+    .filter((sample) => sample.stallUs != null)
+    .map(({ move, stallUs, ...flags }) => ({
       service: move.service,
       timeMs: move.finished_at_ms,
-      stallMs: (move.gatewayStallUs ?? move.statistics.stall_us) / 1000,
-      isMeasured: move.gatewayStallUs != null,
+      stallMs: stallUs / 1000,
+      ...flags,
     }));
+  // No gateway measures an aborted attempt.
   const sorted = samples
-    .filter((sample) => sample.isMeasured)
+    .filter((sample) => sample.isMeasured || sample.isAborted)
     .map((sample) => sample.stallMs)
     .sort((left, right) => left - right);
   const formatQuantile = (share) => formatStall(sorted[Math.ceil(share * sorted.length) - 1]);

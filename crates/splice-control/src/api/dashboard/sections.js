@@ -201,6 +201,7 @@ function renderMoves(unfinished, finished) {
   });
   renderTable("failures", listNewest(false), {
     ...finishedColumns,
+    "Source's freeze": (move) => formatMicroseconds(move.aborted_stall_us),
     Outcome: (move) => createState("warning", move.outcome),
     Reason: (move) => move.reason,
   });
@@ -263,6 +264,10 @@ export function renderOverview(overview, serviceName) {
     "Last hour": (reset) => formatCount(reset.hour_count),
   };
   renderTable("resets", measurements.resets, resetColumns, "None");
+  const sinceMs = measurements.resets_complete_since_ms;
+  getElement("resets-gap").textContent = sinceMs
+    ? `Incomplete before the election at ${formatTime(sinceMs)}: gateways that had ended are missing.`
+    : "";
   renderTable("audit", audit.reverse(), {
     Time: (entry) => formatTime(entry.committed_at_ms),
     Version: (entry) => entry.version,

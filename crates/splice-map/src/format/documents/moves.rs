@@ -86,6 +86,8 @@ define_layouts! {
         finished_at_ms: Option<u64>,
         #[serde(with = "As::<Since3>")]
         is_service_fault: bool,
+        #[serde(with = "As::<crate::Since4>")]
+        aborted_stall_us: Option<u64>,
     }
 
     struct MoveBatchRequest {

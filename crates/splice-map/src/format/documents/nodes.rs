@@ -66,6 +66,8 @@ define_layouts! {
             is_retryable: bool,
             #[serde(with = "As::<Since3>")]
             is_service_fault: bool,
+            #[serde(with = "As::<crate::Since4>")]
+            stall_us: Option<u64>,
         },
         Active {
             epoch: Epoch,
