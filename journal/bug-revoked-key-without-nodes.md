@@ -8,8 +8,8 @@ nodes.
 
 **Fix.** The wait ends only when a node has answered, or every silent one is removed, and it outlasts the adoption. A
 key that was issued after the restore cannot be revoked yet, so it works at once. So does the key that called `restore`,
-which the empty cluster had to trust anyway. `status` stays open to every key of the backup, because it says what the
-restore waits for.
+which the empty cluster had to trust anyway. `status`
+is no longer exempt.
 
 **Cost.** After `--force-new-cluster` and the loss of every gateway and host, the operator must run `splice key issue`
 first.

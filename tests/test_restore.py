@@ -160,7 +160,7 @@ def test_revoked_key_waits_while_no_node_answers(tmp_path: Path, is_override: bo
             return f"--config={cluster.run_json('key', 'issue', subject, directory)['config_file']}"
 
         def read_error(config: str) -> str:
-            return run_splice(config, "--timeout=3", "service", "list", check=False).stderr
+            return run_splice(config, "--timeout=3", "status", check=False).stderr
 
         stolen = issue_key("operator/stolen")
         cluster.run_command("backup", backup_file)

@@ -5,6 +5,8 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -92,7 +94,10 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
                 "force-new-cluster",
                 Command::Restore { backup },
             );
-            Database::create(directory, member_id, &changes)?
+            let database = Database::create(directory, member_id, &changes)?;
+            // A key that is issued after this command must state a later second than the restore.
+            thread::sleep(Duration::from_millis(1_000 - get_unix_time_ms() % 1_000));
+            database
         }
     };
     MarkFile::create(&certificates.mark_file, &database.header, None)?;

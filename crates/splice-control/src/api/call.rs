@@ -15,7 +15,7 @@ use splice_api::{
     ApiError, ErrorCode, MAX_WAIT_MS, WaitQuery,
     path::{
         AGENT_HEARTBEAT, AGENT_INVENTORY, GATEWAY_HEARTBEAT, GATEWAY_INVENTORY, GATEWAY_WATCH,
-        IDEMPOTENCY_KEY_HEADER, STATUS,
+        IDEMPOTENCY_KEY_HEADER,
     },
 };
 use splice_identity::Role;
@@ -117,8 +117,7 @@ impl<Query: DeserializeOwned> Call<Query> {
             }
             _ => error,
         })?;
-        // The status says what a restore waits for.
-        if caller.is_user() && head.uri.path() != STATUS {
+        if caller.is_user() {
             consensus
                 .replica
                 .map

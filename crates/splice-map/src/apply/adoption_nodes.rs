@@ -15,7 +15,7 @@ impl RouteMap {
     pub fn check_revocations_known(&self, key: Option<&KeyUse>) -> Result<(), ApiError> {
         let Some(wait) = &self.cluster.revocation_wait else { return Ok(()) };
         if key.is_some_and(|key| {
-            key.issued_at_s >= wait.restored_at_s
+            key.issued_at_s > wait.restored_at_s
                 || wait.restoring_key_id.as_ref() == Some(&key.key_id)
         }) {
             return Ok(());
