@@ -51,10 +51,14 @@ def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None
 
         cluster.restart_node(control)
         wait_until(control.is_ready, "the control node")
+        # No node is left that could list the revoked keys, so only a new key works.
+        key = cluster.run_json("key", "issue", "operator/new", f"--directory={cluster.directory}")
+        config = f"--config={key['config_file']}"
         for gateway in cluster.gateways:
-            cluster.run_command("gateway", "remove", gateway.name)
+            run_splice(config, "gateway", "remove", gateway.name)
+        services = json.loads(run_splice(config, "--json", "service", "list").stdout)
         expected = json.loads((tmp_path / "golden/services.json").read_text())
-        assert list_definitions(cluster.run_json("service", "list")) == list_definitions(expected)
+        assert list_definitions(services) == list_definitions(expected)
 
 
 def list_definitions(services: list[dict[str, Any]]) -> list[list[Any]]:
