@@ -125,8 +125,10 @@ def test_checkpoint_keeps_the_charge_of_closed_streams(isolated_cluster: Cluster
     wait_for_protection(isolated_cluster)
     with service.connect_client() as monitor:
         for _ in range(6):
-            with contextlib.suppress(OSError, WebSocketException):
-                client = service.connect_client()
+            with (
+                contextlib.suppress(OSError, WebSocketException),
+                service.connect_client() as client,
+            ):
                 for _ in range(400):
                     client.send("increment_count(0.2)")
                 client.ping().wait(TIMEOUT_S)

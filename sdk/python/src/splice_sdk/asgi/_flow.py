@@ -164,7 +164,9 @@ class Graph:
 
         reached = self.find_reachable(start, list_edges)
         reached.update(self.list_pending_operands(start))
-        return any(name in self.list_variables(it, LOAD_PREFIXES) for it in reached)
+        # From Python 3.13, one instruction can assign a variable and then load it.
+        loads = (it for it in reached if name not in self.list_variables(it, STORE_PREFIXES))
+        return any(name in self.list_variables(it, LOAD_PREFIXES) for it in loads)
 
     def list_pending_operands(self, position: int) -> Iterator[int]:
         """Yield the instructions whose results wait for an await, as in `text += await read()`."""
