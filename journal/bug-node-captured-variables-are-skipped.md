@@ -20,4 +20,4 @@ the activation would close healthy clients whose room a game loop has changed.
 **Cost:** The stall grows by 0.1 to 0.2 ms for each connection with a captured object, and is no longer limited to 1 s.
 About 4,000 connections that all send, and whose listener assigns a captured variable, refuse unforced moves.
 
-**Test:** `sdk/typescript/test/processes.test.ts`.
+**Test:** `sdk/typescript/test/many-connections.test.ts`, and `processes.test.ts` beside it.

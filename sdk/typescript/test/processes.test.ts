@@ -3,15 +3,16 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:net";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Command, Event } from "../src/frames.js";
 import { Instance } from "../src/testing/instance.js";
-import { ServiceDriver, waitUntil } from "./adapter-instances.js";
+import { waitUntil } from "./adapter-instances.js";
 import {
   SOCKET_IO_PATH,
   SOCKET_IO_PRELUDE,
+  startDriver,
   startProgram,
   WS_PRELUDE,
   writeProgram,
@@ -24,12 +25,6 @@ const buildService = (handler: string) => `
   let count = 0;
   await serve((context) => ({ handleMessage(stream) { ${handler} }, snapshot: () => "", restore() {} }));
   process.exit();`;
-
-async function startDriver(context: TestContext, source: string): Promise<ServiceDriver> {
-  const driver = await ServiceDriver.start([process.execPath, await writeProgram(context, source)]);
-  context.after(() => driver.holder.killProgram());
-  return driver;
-}
 
 test("output that precedes finishService and an exit arrives", async (context) => {
   const handler = `for (const letter of "abc") context.send(stream, letter.repeat(1e6));
@@ -96,56 +91,6 @@ for (const [name, declaration, variable] of [
     );
   });
 }
-
-for (const [name, listener, setup] of [
-  ["its listener", 'if (String(data) === "set") nickname = "ann"', ""],
-  [
-    "another client",
-    'if (String(data) === "set") for (const it of setters) it()',
-    'setters.add(() => { nickname = "ann"; });',
-  ],
-]) {
-  test(`a variable that ${name} assigns just before the pause is not lost`, async (context) => {
-    const source = `${WS_PRELUDE}
-      const setters = new Set();
-      wss.on("connection", (socket, request) => {
-        let nickname = request.url;
-        if (request.url === "/last") { ${setup} }
-        socket.on("message", (data) => { ${listener}; socket.send(nickname); });
-      });
-      await serve({ localVariables: ["setters"] });`;
-    const driver = await startDriver(context, source);
-    for (let index = 0; index < 1000; index++) await driver.connectWebSocket();
-    const stream = await driver.connectWebSocket("/last");
-    await driver.holder.waitUntilIdle();
-    const beforePause = () => driver.sendMessage(setup ? 1 : stream, "set");
-    await driver.moveService({ isForced: true, beforePause });
-    await waitUntil(() => driver.listOutput(stream, [Command.Interrupt]).length > 0);
-  });
-}
-
-test("captured objects of many clients are all compared, and more than 10,000 refuse", async (context) => {
-  const source = `${WS_PRELUDE}
-    wss.on("connection", (socket) => {
-      const session = { count: 0 };
-      socket.on("message", () => session.count++);
-    });
-    await serve();`;
-  const driver = await startDriver(context, source);
-  const streams: number[] = [];
-  while (streams.length <= 10_000) streams.push(await driver.connectWebSocket());
-  await driver.holder.waitUntilIdle();
-  await assert.rejects(
-    driver.moveService(),
-    /"session" is a captured object of over 10000 connections|a pause can read/,
-  );
-  const changedStreams = streams.slice(-3);
-  const beforePause = () => Promise.all(changedStreams.map((it) => driver.sendMessage(it)));
-  await driver.moveService({ isForced: true, beforePause });
-  await driver.holder.waitUntilIdle();
-  for (const stream of changedStreams)
-    assert.equal(driver.listOutput(stream, [Command.Interrupt]).length, 1);
-});
 
 test("a change in a large captured object is found among many clients", async (context) => {
   const source = `${WS_PRELUDE}

@@ -8,6 +8,8 @@ import { fileURLToPath } from "node:url";
 
 import { ServiceTester, type TesterOptions } from "splice-sdk/testing";
 
+import { ServiceDriver } from "./adapter-instances.js";
+
 const COMMON_PRELUDE = `
 import { on, once } from "node:events";
 import { createServer } from "node:http";
@@ -63,6 +65,12 @@ export async function startProgram(
   });
   context.after(() => tester.stopService());
   return { tester, path };
+}
+
+export async function startDriver(context: TestContext, source: string): Promise<ServiceDriver> {
+  const driver = await ServiceDriver.start([process.execPath, await writeProgram(context, source)]);
+  context.after(() => driver.holder.killProgram());
+  return driver;
 }
 
 export function checkRefusals({ refusals }: ServiceTester, cause?: RegExp): void {

@@ -250,6 +250,7 @@ export abstract class AdapterService<Connections> implements Service {
       if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
     }
     await runInSlices(scanSubjects(this.work.listTimers()), TIMER_SCAN_TIMEOUT_MS, move.signal);
+    await this.#variableCheck?.rescanVariables(move);
     this.#checkSubscribers();
     this.#checkModuleTimeouts();
     this.work.classifyPackageTimers();

@@ -35,6 +35,7 @@ const MAX_OBJECT_OWNER_COUNT = 10_000;
 const LARGE_VALUE_COUNT = 524_288;
 /** No value matches it, so the target of a forced move closes the connection. */
 const UNKNOWN_SUMMARY: Summary = [Number.NaN, 0];
+const MIN_RESCAN_COUNT = 128;
 const CONNECTIONS_PER_STEP = 4;
 export const CONNECTIONS_PER_BATCH = 16;
 
@@ -60,6 +61,8 @@ export class ConnectionCheck {
   #candidates = new Map<Owner, Features>();
   #sample = new Set<Owner>();
   #sharedPaths = new WeakMap<object, string>();
+  /** Whether `#sharedPaths` is that of the current scan. */
+  #hasSharedPaths = false;
   /** By the text of a listener. */
   #changedFields = new Map<string, string[]>();
 
@@ -72,21 +75,39 @@ export class ConnectionCheck {
   /** Reads all connections ahead of the pause. */
   *scanConnections(): Steps {
     this.forgetScan();
-    let hasSharedObjects = false;
     // Input is what changes a variable.
     const owners = this.comparer
       .listOwners()
       .sort((left, right) => right.inputCount - left.inputCount);
+    yield* this.#scanOwners(owners);
+  }
+
+  /** Reads the connections again that have had input during the scan, so that the pause need not. */
+  *rescanConnections(): Steps {
+    const canBeAvoided = (owner: Owner) =>
+      this.#mayHaveChanged(owner) &&
+      this.#scanResults.get(owner)?.mutableVariable?.needsListener !== false;
+    for (let previousCount = Infinity; ;) {
+      const owners = this.comparer.listOwners().filter(canBeAvoided);
+      if (owners.length <= MIN_RESCAN_COUNT || owners.length > previousCount / 2) return;
+      previousCount = owners.length;
+      yield* this.#scanOwners(owners);
+    }
+  }
+
+  *#scanOwners(owners: Owner[]): Steps {
     for (let index = 0; index < owners.length; index += CONNECTIONS_PER_STEP) {
       const batch = owners
         .slice(index, index + CONNECTIONS_PER_STEP)
         .map((it) => this.#createScopes(it));
       ConnectionScopes.readAll(batch);
-      if (!hasSharedObjects && batch.some(({ variables }) => variables.size > 0)) {
-        hasSharedObjects = true;
+      // Listeners run while the shared objects are listed.
+      const callCounts = batch.map(({ owner }) => owner.listenerCallCount);
+      if (!this.#hasSharedPaths && batch.some(({ variables }) => variables.size > 0)) {
         this.#sharedPaths = yield* this.moduleCheck.listSharedObjects();
+        this.#hasSharedPaths = true;
       }
-      for (const scopes of batch) {
+      for (const [index, scopes] of batch.entries()) {
         const features: Features = new Map();
         const variables = this.#summarizeVariables(scopes, (values, name) =>
           this.comparer.summarizeValues(values, features, hashText(0, name)),
@@ -95,7 +116,7 @@ export class ConnectionCheck {
           scopes,
           variables,
           mutableVariable: scopes.findMutableVariable((it) => !this.#getDisposableKind(scopes, it)),
-          listenerCallCount: scopes.owner.listenerCallCount,
+          listenerCallCount: callCounts[index],
         });
         if (variables.length > 0) this.#candidates.set(scopes.owner, features);
       }
@@ -285,6 +306,7 @@ export class ConnectionCheck {
   }
 
   forgetScan(): void {
+    this.#hasSharedPaths = false;
     this.#scanResults.clear();
     this.#candidates.clear();
     this.#sample.clear();

@@ -25,8 +25,9 @@ import { isObject } from "./value-kinds.js";
 /** The sidecar allows 20 s for the scans and the wait for work. */
 const MODULE_TIMEOUT_MS = 6000;
 /** It includes the time for the modules. */
-const CONNECTION_TIMEOUT_MS = 9000;
+const CONNECTION_TIMEOUT_MS = 8000;
 const SAMPLE_TIMEOUT_MS = 1000;
+const RESCAN_TIMEOUT_MS = 1500;
 /** The target compares connections until its restore and the source's reading have taken this long. */
 const COMPARISON_BUDGET_MS = 400;
 /** At its activation it compares all captured objects, and primitives until this time has passed. */
@@ -104,6 +105,10 @@ export class VariableCheck {
     const steps = this.#connectionCheck.scanConnections();
     await runInSlices(steps, deadline - performance.now(), signal);
     await runInSlices(this.#connectionCheck.chooseSample(), SAMPLE_TIMEOUT_MS, signal);
+  }
+
+  async rescanVariables({ signal }: MoveInfo): Promise<void> {
+    await runInSlices(this.#connectionCheck.rescanConnections(), RESCAN_TIMEOUT_MS, signal);
   }
 
   findUnreadableVariable(owner: Owner): string | undefined {

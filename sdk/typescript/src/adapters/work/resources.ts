@@ -44,7 +44,7 @@ export const pendingPromises = new Map<
 >();
 const timers = new Map<InternalTimeout, TrackedTimer>();
 /** By the key of a callback, where the application first started a timer with it. */
-const applicationLocations = new Map<number, string>();
+const applicationLocations = new Map<number, [location: string, isDistinct: boolean]>();
 let nextPurgeCount = MIN_PURGE_COUNT;
 let isObserving = false;
 
@@ -166,7 +166,10 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   const key = getFunctionKey(timer._onTimeout);
   const previous = timers.get(executionAsyncResource() as InternalTimeout);
   const isRestart = previous?.key === key;
-  const location = applicationLocations.get(key);
+  // The source's record tells that a setup's timer is the application's, whatever its text.
+  const isOfSourceSetup = owner?.sourceSetup?.timers?.some((it) => it[0] === key);
+  const [knownLocation, isDistinct] = applicationLocations.get(key) ?? [];
+  const location = (isDistinct || (isOfSourceSetup && !owner?.hasInput)) && knownLocation;
   const tracked = location
     ? new TrackedTimer(timer, key, location, timer._repeat !== null || isRestart, owner)
     : classifyTimer(timer, key, previous, owner);
@@ -208,12 +211,10 @@ function classifyTimer(
     (isRestart ? previous.location !== "" : callers.slice(0, 3).some(isDelayingCaller));
   const isRepeating = timer._repeat !== null || (isRestart && !isDelayedCall);
   const location = isApplication || isDelayedCall ? describeCaller(caller) : "";
-  if (
-    isApplication &&
-    key !== NATIVE_KEY &&
-    getSource(timer._onTimeout).length >= MIN_DISTINCT_SOURCE_LENGTH
-  )
-    applicationLocations.set(key, location);
+  if (isApplication && key !== NATIVE_KEY) {
+    const isDistinct = getSource(timer._onTimeout).length >= MIN_DISTINCT_SOURCE_LENGTH;
+    applicationLocations.set(key, [location, isDistinct]);
+  }
   const tracked = new TrackedTimer(timer, key, location, isRepeating, owner);
   // Housekeeping is mostly started by the package's own events, and has no caller in the application.
   const hasApplicationCaller = () => callers.some((it) => !it.isAsync() && isInApplication(it));
