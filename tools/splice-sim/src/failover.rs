@@ -243,6 +243,7 @@ impl World {
         let (mut instance_ids, should_cut_control) =
             (BTreeSet::new(), self.environment.now_ms.is_multiple_of(2));
         let failover_count = self.get_service(service_id).failover_count;
+        let initial_ids: BTreeSet<_> = self.instances.keys().copied().collect();
         for _ in 0..SPIKE_COUNT {
             let duration_ms = 100 + self.environment.draw_index(900) as u64;
             let until_ms = self.environment.now_ms + duration_ms;
@@ -267,7 +268,7 @@ impl World {
             should_cut_control || self.get_service(service_id).failover_count == failover_count,
             "P9: a delay deposed a holder that reaches control"
         );
-        let replacement_count = instance_ids.len().saturating_sub(2);
+        let replacement_count = instance_ids.difference(&initial_ids).count();
         // Even without a cut, a report to control can be late.
         let max_count = if should_cut_control { MAX_SPIKE_REPLACEMENT_COUNT } else { 1 };
         assert!(replacement_count <= max_count, "P9: replicas flap under delays");
@@ -351,4 +352,10 @@ impl World {
             self.run_step(MAX_STEP_MS);
         }
     }
+}
+
+#[test]
+fn failover_at_the_longest_timeout_is_on_time() {
+    let options = crate::environment::Options { has_replicas: true, ..Default::default() };
+    crate::world::run_simulation(940_002_969, options);
 }

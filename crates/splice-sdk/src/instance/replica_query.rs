@@ -51,7 +51,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         query: Option<MapVersion>,
         driver: &mut impl Driver,
     ) -> bool {
-        let (now, delay) = (self.context.now, MIN_ANSWER_DELAY + self.get_timeout_extension() / 4);
+        let (now, delay) = (self.context.now, MIN_ANSWER_DELAY + self.get_timeout_extension() / 6);
         let (is_replica, has_failed) = (self.is_replica(), self.has_replica_connection_failed());
         let responder = &mut self.query_responder;
         if std::mem::replace(&mut responder.query, query) == query {
