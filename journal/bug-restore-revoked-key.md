@@ -9,6 +9,6 @@ administrator.
 or `outage_timeout_ms` has. A late agent still delivers its copy. The copy also names the key that a revocation by name
 kept, and ends an unused key that was admitted meanwhile.
 
-**Cost.** Calls other than `status` wait for up to 15 s after a restore.
+**Cost.** Calls wait after a restore until a node has answered.
 
 **Test.** `users_wait_until_a_node_has_listed_the_revocations`.
