@@ -30,6 +30,9 @@ const LINK_TIMERS: [(c_int, c_int); 3] = [
 /// Limit on the bytes that a link's socket holds beyond those in flight.
 const LINK_UNSENT_LIMIT: u32 = 256 * 1024;
 
+/// The most that [`adjust_receive_headroom`] adds to a socket's memory.
+const MAX_HEADROOM_BYTES: usize = 48 << 10;
+
 const KEEPALIVE_PROBE_COUNT: u32 = 4;
 
 /// The range that the kernel accepts for `TCP_RTO_MAX_MS`.
@@ -92,6 +95,20 @@ pub fn set_buffer_size(socket: &impl AsFd, size: usize) -> io::Result<()> {
     options.set_recv_buffer_size(size)?;
     options.set_send_buffer_size(size)?;
     limit_receive_window(socket, size)
+}
+
+/// Lets the receive buffer of `size` bytes follow the queue of a socket that is not read. Returns
+/// whether it is enlarged now.
+///
+/// Small segments take more memory than the advertised window allows for, and the kernel drops
+/// those that exceed a fixed buffer. Free space below a sixteenth of the buffer opens no window.
+pub fn adjust_receive_headroom(socket: &impl AsFd, size: usize) -> io::Result<bool> {
+    let [used_bytes, limit] = crate::syscalls::get_receive_memory(socket.as_fd())?;
+    let new_size = ((used_bytes + used_bytes / 16) / 2).clamp(size, size + MAX_HEADROOM_BYTES / 2);
+    if 2 * new_size > limit {
+        SockRef::from(socket).set_recv_buffer_size(new_size)?;
+    }
+    Ok(limit.max(2 * new_size) > 2 * size)
 }
 
 /// Limits the receive window to what a buffer of `buffer_size` bytes holds.

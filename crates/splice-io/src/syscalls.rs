@@ -45,6 +45,23 @@ pub fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
     Ok(queue_len as usize)
 }
 
+/// Returns the memory that the receive queue takes, and its limit, both with the kernel's overhead.
+pub(crate) fn get_receive_memory(socket: BorrowedFd) -> io::Result<[usize; 2]> {
+    let mut fields = [0_u32; 2];
+    let (mut len, pointer) = (size_of_val(&fields) as libc::socklen_t, (&raw mut fields).cast());
+    // SAFETY: the kernel writes at most `len` bytes, and both pointers outlive the call.
+    check_status(unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            pointer,
+            &raw mut len,
+        )
+    })?;
+    Ok(fields.map(|field| field as usize))
+}
+
 /// Returns whether the peer's FIN or reset has arrived, also behind unread input.
 pub fn has_peer_closed(socket: BorrowedFd) -> bool {
     let mut entry = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };

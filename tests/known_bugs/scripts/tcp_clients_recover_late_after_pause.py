@@ -1,33 +1,41 @@
-"""TCP clients that keep sending during a holder's pause are served within 2 s of its end."""
+"""A gateway must accept what its window allows. A client whose segment is dropped backs off beyond a pause's end."""
 
-import re
-import subprocess
-import tempfile
-from pathlib import Path
+import contextlib
+import random
+import socket
+import struct
+import time
 
-from harness import BINARY, report_result
+from gateway_support import create_python_service, start_cluster
+from harness import BASE_PORT, report_result
 
-WORKLOAD = Path(__file__).with_name("tcp_holder_pause.toml").read_text()
+SOURCE = """
+class Game(StatelessService):
+    def handle_data(self, stream, data):
+        self.context.pause_reading(stream)
 
-
-def run_workload(workload):
-    """Returns whether every gate passed, and the number of late messages."""
-    with tempfile.NamedTemporaryFile("w", suffix=".toml") as workload_file:
-        workload_file.write(workload)
-        workload_file.flush()
-        command = [BINARY, "bench", "run", workload_file.name, "--quick"]
-        output = subprocess.run(
-            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        ).stdout
-    match = re.search(r"late_recoveries is (\d+)", output)
-    return "gates passed: true" in output, int(match[1]) if match else 0
+run(Game)
+"""
 
 
-assert run_workload(re.sub(r"(?m)^faults = .*", "", WORKLOAD)) == (True, 0), (
-    "control case: a gate fails without the pause"
-)
-has_passed, late_count = run_workload(WORKLOAD)
-report_result(
-    has_passed,
-    f"expected every gate to pass; observed gates_passed={has_passed}, with {late_count} late messages",
-)
+def count_stalled_clients(message_count):
+    """Returns how many of 400 paused clients are left with an unacknowledged segment."""
+    address = cluster.nodes["gateway-1"]["public_ip"], BASE_PORT
+    clients = [socket.create_connection(address, 30) for _ in range(400)]
+    for client in clients:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client.setblocking(False)
+    for client in clients * message_count:
+        with contextlib.suppress(BlockingIOError):
+            client.send(bytes(1 + int(generator.lognormvariate(5.5, 1.3))))
+    time.sleep(3)
+    infos = [client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32) for client in clients]
+    return sum(struct.unpack_from("I", info, 24)[0] > 0 for info in infos)  # tcpi_unacked
+
+
+generator = random.Random(1)
+with start_cluster() as cluster:
+    create_python_service(cluster, "game", SOURCE, f"tcp://0.0.0.0:{BASE_PORT}")
+    assert count_stalled_clients(10) == 0, "the control case has a stalled client"
+    stalled_count = count_stalled_clients(1000)
+report_result(stalled_count == 0, f"expected no client in backoff; observed {stalled_count}")

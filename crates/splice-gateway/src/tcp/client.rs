@@ -22,6 +22,8 @@ pub(super) struct Client {
     pub(super) relayed_len: u32,
     pub(super) has_error_event: bool,
     pub(super) is_queued: bool,
+    /// Its receive buffer was enlarged while it was not read.
+    pub(super) has_headroom: bool,
     pub(super) origin: Box<Origin>,
     _lease: Lease,
 }
@@ -42,6 +44,7 @@ impl Client {
             relayed_len,
             has_error_event,
             is_queued,
+            has_headroom: false,
             origin,
             _lease: lease,
         }

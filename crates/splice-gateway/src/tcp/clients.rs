@@ -177,6 +177,12 @@ impl Clients {
             let progress = client.relay.relay_bytes(key, socket, &mut slices, is_draining, core);
             client.relayed_len += progress.relayed_len;
             self.socket_buffers.record_traffic(key, client);
+            let is_blocked = !progress.has_more_work
+                && client.stream.is_readable()
+                && client.relay.is_input_open();
+            if is_blocked || client.has_headroom {
+                self.socket_buffers.update_headroom(key, client, is_blocked);
+            }
             if let Some(reason) = progress.close_reason {
                 self.close_client(key, reason, progress.error, core);
             } else if progress.has_more_work {

@@ -8,7 +8,7 @@ use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 use splice_gateway_core::ClientKey;
-use splice_io::socket::set_buffer_size;
+use splice_io::socket::{adjust_receive_headroom, set_buffer_size};
 use splice_proto::budget::{Pool, Reservation};
 
 use super::client::Client;
@@ -66,6 +66,17 @@ impl SocketBuffers {
             // A failure leaves the smaller buffers, which only limits throughput.
             let _ = set_buffer_size(client.stream.socket(), transfer.buffer_size);
         }
+    }
+
+    /// Makes space for the advertised window while the client `is_blocked`, and then takes it back.
+    #[cold]
+    pub(super) fn update_headroom(&self, key: ClientKey, client: &mut Client, is_blocked: bool) {
+        let (socket, size) = (client.stream.socket(), self.get_buffer_size(key));
+        // Either call fails only on an invalid descriptor.
+        client.has_headroom = match is_blocked {
+            true => adjust_receive_headroom(socket, size).unwrap_or(false),
+            false => set_buffer_size(socket, size).is_err(),
+        };
     }
 
     /// Restores the base size of buffers that are empty and have been idle for an interval.

@@ -1,0 +1,23 @@
+# TCP clients with ordinary traffic stayed stalled after their holder's pause
+
+An independent tester of the gateway, a model, found it. A pause of 7 s left thousands of messages later than gate 5 allows.
+
+**Cause.** Small segments take more memory than the advertised window allows for. Linux enlarges a buffer that it tunes
+itself, but drops them at a fixed one. The sender then backs off.
+
+**Fix.** While a client is not read, its receive buffer stays a sixteenth above its queue, for up to 48 KiB more. That much free
+space opens no window. The tester's workload went from 3,910 late messages and 88 dropped segments to none and at most 4, in
+three runs.
+
+Of 120 clients that filled their sockets, 32 were left with an unacknowledged segment before, and 3 and 5 after. So the bug is rarer,
+and remains. These did not end it:
+
+| attempt | result |
+|---|---|
+| Unlock the buffer with `SO_BUF_LOCK` | Writes of 8 bytes grew one socket to 2.5 MB. |
+| Add the whole advertised window | Each of 12 runs left a client stalled, against one of three without it. |
+| Also shrink the buffer after the kernel has compacted its queue | No better. |
+
+**Cost.** One system call for each event of a blocked client, and up to 48 KiB of kernel memory.
+
+**Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments`.
