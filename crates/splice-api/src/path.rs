@@ -113,6 +113,8 @@ pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
 pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
 /// `GET` the `TicketKeys` of the gateway's group.
 pub const GATEWAY_TICKET_KEYS: &str = "/v1/gateway/ticket-keys";
+/// `GET` with a `WatchQuery` the `Committed` version that the gateway's watch must reach to be current.
+pub const GATEWAY_MAP_VERSION: &str = "/v1/gateway/map-version";
 /// Gateway role. POST `GatewayLoadReport`: `null`.
 pub const GATEWAY_LOAD: &str = "/v1/gateway/load";
 /// Gateway role. POST `GatewayEventReport`: the next sequence number.

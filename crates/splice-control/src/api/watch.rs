@@ -7,7 +7,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{StreamExt, future::select_all, stream};
 use splice_api::{
-    AgentView, Announcement, AnnouncementEvent, ApiError, GatewayView, InstanceView,
+    AgentView, Announcement, AnnouncementEvent, ApiError, Committed, GatewayView, InstanceView,
     WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery,
 };
 use splice_map::Topic;
@@ -18,8 +18,8 @@ use tokio::{
 };
 
 use super::{
-    body::{EventLines, NoBody},
-    call::Call,
+    body::{EventLines, Json, NoBody},
+    call::{Call, JsonResult},
 };
 use crate::{
     feed::{Feed, Update, encode_line},
@@ -63,6 +63,14 @@ pub(super) async fn watch_gateway(call: Call<WatchQuery>, _: NoBody) -> WatchRes
     drop(map);
     let feed = call.node.feeds.get_feed(&group);
     open_stream(call, Source::Gateway { name, feed }, [Topic::Group(group)]).await
+}
+
+/// Returns `since` if the gateway's view has not changed after it, or else the map's version.
+pub(super) async fn get_gateway_map_version(call: Call<WatchQuery>, _: NoBody) -> JsonResult<Committed> {
+    let (name, since) = (call.caller.get_name()?, call.query.since);
+    let event = call.consensus.read_map().await?.watch_gateway(&name, since)?;
+    let unchanged_version = since.filter(|_| matches!(event, WatchEvent::Keepalive { .. }));
+    Ok(Json::new(&Committed { version: unchanged_version.unwrap_or(event.version()) }))
 }
 
 pub(super) async fn watch_agent(call: Call<WatchQuery>, _: NoBody) -> WatchResult<AgentView> {

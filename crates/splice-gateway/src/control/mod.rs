@@ -149,6 +149,7 @@ pub(crate) async fn run_control_thread(
             result = dns::serve_dns(dns_sockets, authority) => return result,
             () = session.send_heartbeats() => None,
             () = session.report_load() => None,
+            () = session.check_map_periodically() => None,
             () = session.relay_refusals() => None,
         };
         if let Some(successor) = &mut successor {

@@ -1,5 +1,6 @@
 //! The gateway's session with the control plane: registration, watch and heartbeats.
 
+mod map_checks;
 mod upgrade;
 
 use std::{
@@ -226,10 +227,7 @@ impl Session {
         let build_time = Instant::now();
         let result = client.post(path::GATEWAY_HEARTBEAT).json(heartbeat).send::<()>().await;
         match &result {
-            Ok(()) => {
-                self.services.borrow_mut().confirm_heartbeat(build_time);
-                self.authority.confirm_round_trip(build_time);
-            }
+            Ok(()) => self.services.borrow_mut().confirm_heartbeat(build_time),
             Err(error) => tracing::debug!(%error, "cannot send a heartbeat"),
         }
         result.is_ok()
@@ -277,7 +275,6 @@ impl Session {
                 return Ok(());
             }
             self.apply_delta(delta, version, incarnation);
-            self.authority.confirm_map(Instant::now());
             self.incarnation.set(Some(incarnation));
             self.is_registered.set(true);
             self.update_admission();

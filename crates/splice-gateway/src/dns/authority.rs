@@ -37,31 +37,23 @@ pub(crate) struct Authority {
     settings: ZoneSettings,
     /// `None` until the gateway has a map.
     names: RwLock<Option<NameTable>>,
+    /// The map has every change that was committed before this time.
     map_confirmed_at: Mutex<Option<Instant>>,
-    /// When the last answered request to control was sent. A delayed watch looks current by itself.
-    round_trip_started_at: Mutex<Option<Instant>>,
 }
 
 impl Authority {
     pub(crate) fn new(options: &DnsOptions) -> anyhow::Result<Self> {
-        let (names, map_confirmed_at, round_trip_started_at) = Default::default();
+        let (names, map_confirmed_at) = Default::default();
         Ok(Self {
             settings: options.parse_settings()?,
             names,
             map_confirmed_at,
-            round_trip_started_at,
         })
     }
 
     /// Records that the map was current at `now`.
     pub(crate) fn confirm_map(&self, now: Instant) {
         *self.map_confirmed_at.lock() = Some(now);
-    }
-
-    /// Records that control has answered a request that was sent at `send_time`.
-    pub(crate) fn confirm_round_trip(&self, send_time: Instant) {
-        let mut started_at = self.round_trip_started_at.lock();
-        *started_at = Some(send_time).max(*started_at);
     }
 
     pub(crate) fn apply_delta(&self, delta: &GatewayView) {
@@ -110,9 +102,7 @@ impl Authority {
         };
         let found = self.names.read().as_ref().map(|names| self.find_data(names, query, zone));
         // A resolver takes NXDOMAIN as final, and asks another server after SERVFAIL.
-        let is_current = [&self.map_confirmed_at, &self.round_trip_started_at]
-            .iter()
-            .all(|time| time.lock().is_some_and(|it| it.elapsed() < MAX_MAP_AGE));
+        let is_current = self.map_confirmed_at.lock().is_some_and(|it| it.elapsed() < MAX_MAP_AGE);
         let Some(found) = found.filter(|found| found.is_some() || is_current) else {
             return ResponseCode::ServFail;
         };
