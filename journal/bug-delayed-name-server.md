@@ -5,9 +5,10 @@ returned.
 
 **Cause.** The map counted as current whenever a watch event arrived, however old.
 
-**Fix.** NXDOMAIN also needs the answer to a heartbeat that was sent in the last 1.5 s. A delay of only the watch
-connection is still not detected.
+**Fix.** A name server asks control four times a second which version its watch must reach. NXDOMAIN needs the version of a
+question of the last 1.5 s. A first fix only required a prompt heartbeat, and missed a delay of the watch alone.
 
-**Cost.** Unknown names get SERVFAIL more often if the round trip to control exceeds 0.5 s.
+**Cost.** Unknown names get SERVFAIL more often if the round trip to control exceeds 0.5 s, and always from a
+control node of release 0.3.0. Each question is a linearizable read.
 
-**Test.** `delayed_watch_events_do_not_deny_a_name`.
+**Test.** `test_name_server_with_a_delayed_watch_denies_no_new_name`.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from functools import partial
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -13,8 +14,9 @@ from aioquic.buffer import Buffer
 from aioquic.quic.connection import QuicConnection
 from aioquic.tls import NewSessionTicket, SessionTicket, pull_new_session_ticket
 
-from cluster import Cluster, run_dev_cluster
+from cluster import Cluster, run_dev_cluster, wait_until
 from quic_client import QuicClient
+from scripted_client import ScriptedEndpoint
 from sidecar_commands import SDK_DIRECTORY, wrap_in_sidecar
 
 BALANCER_IP = "127.0.0.9"
@@ -152,3 +154,24 @@ def test_tls_ticket_has_a_short_nonce(cluster: Cluster, suite: str) -> None:
         nonce_line = next(line for line in client.stdout if b"ticket_nonce" in line)
         client.kill()
     assert b"(len=8)" in nonce_line
+
+
+def test_session_resumes_on_a_gateway_that_restarts_under_a_new_leader(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--control-nodes=1") as cluster:
+        endpoint = ScriptedEndpoint(cluster)
+        with endpoint.connect("finish", "tls") as client:
+            assert isinstance(client, ssl.SSLSocket)
+            client.recv(1)
+            session = client.session
+        for node in (cluster.control_nodes[0], endpoint.gateway):
+            node.kill()
+            cluster.restart_node(node)
+        wait_until(endpoint.gateway.is_ready, "the gateway")
+
+        def is_resumed() -> bool | None:
+            with endpoint.tls_context.wrap_socket(
+                endpoint.open_socket("tls"), server_hostname="localhost", session=session
+            ) as client:
+                return client.session_reused
+
+        wait_until(is_resumed, "the earlier key", timeout_s=60)

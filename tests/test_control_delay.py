@@ -5,7 +5,9 @@ import os
 import re
 import signal
 import socket
+import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -143,3 +145,25 @@ def test_new_clients_wait_while_the_holder_has_no_link(
                     os.kill(pid, signal.SIGCONT)
                 stream.exchange_requests()
                 assert (int(client.recv(100).split()[4]) != pid) == is_lost
+
+
+def test_name_server_with_a_delayed_watch_denies_no_new_name(
+    tmp_path: Path, background_loop: asyncio.AbstractEventLoop
+) -> None:
+    settings = ["port=5300", 'zones=["play.test"]', 'name_servers=["ns.example.test"]']
+    options = [f"--set=gateway.dns.{setting}" for setting in settings]
+    with run_dev_cluster(tmp_path, "--control-nodes=1", *options) as cluster:
+        gateway = cluster.gateways[0]
+
+        def is_denied() -> bool:
+            command = ["dig", "-r", f"@{gateway.public_ip}", "-p", "5300", "new.play.test"]
+            return "NXDOMAIN" in subprocess.check_output(command, text=True)
+
+        relay = insert_relay(cluster, gateway, background_loop)
+        wait_until(is_denied, "a confirmed map")
+        # Only the watch has old requests. Its delay grows too slowly for its silence timeout.
+        relay.delay_ratio = 0.22
+        time.sleep(11)
+        cluster.create_service("new", "tcp")
+        time.sleep(1.5)
+        assert not is_denied()

@@ -226,4 +226,16 @@ pub const TICKET_KEY_PERIOD: std::time::Duration = std::time::Duration::from_hou
 pub struct TicketKeys {
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<Vec<u32>>))]
     pub secrets: Vec<[u8; 32]>,
+    /// The keys that the group's gateways have from earlier leaders.
+    #[serde(default)]
+    pub earlier_keys: Vec<AgedTicketKey>,
+}
+
+/// A session ticket key that a gateway holds.
+#[derive(Clone, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AgedTicketKey {
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<u32>))]
+    pub secret: [u8; 32],
+    pub age_s: u32,
 }

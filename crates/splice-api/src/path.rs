@@ -111,7 +111,7 @@ pub const GATEWAY_REGISTER: &str = "/v1/gateway/register";
 pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
 /// Gateway role. POST `GatewayHeartbeat`: `null`.
 pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
-/// `GET` the `TicketKeys` of the gateway's group.
+/// `GET` the `TicketKeys` of the gateway's group, or `POST` its `AgedTicketKey`s to get them.
 pub const GATEWAY_TICKET_KEYS: &str = "/v1/gateway/ticket-keys";
 /// `GET` with a `WatchQuery` the `Committed` version that the gateway's watch must reach to be current.
 pub const GATEWAY_MAP_VERSION: &str = "/v1/gateway/map-version";

@@ -30,6 +30,10 @@ impl Consensus {
                 self.confirm_leadership().await?;
                 encode_json(&self.leader_state.ticket_secrets.derive_keys(&group))
             }
+            LeaderRequest::ExchangeTicketKeys { group, keys } => {
+                self.confirm_leadership().await?;
+                encode_json(&self.leader_state.ticket_secrets.exchange_keys(&group, keys))
+            }
             LeaderRequest::Diagnose { json } => self.handle_diagnostic_request(&json).await?,
             LeaderRequest::GetStatus => encode_json(&self.get_status().await?),
             LeaderRequest::ListHosts => {

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{
-    AgentHeartbeat, AgentLoadReport, ApiError, GatewayHeartbeat, GatewayLoadReport,
+    AgedTicketKey, AgentHeartbeat, AgentLoadReport, ApiError, GatewayHeartbeat, GatewayLoadReport,
     InstanceHeartbeat,
 };
 use splice_map::{Command, FormatVersion, Stored};
@@ -53,6 +53,11 @@ pub(crate) enum LeaderRequest {
         name: String,
         address: Option<SocketAddr>,
     },
+    /// `GetTicketKeys` with the keys that the gateway holds.
+    ExchangeTicketKeys {
+        group: String,
+        keys: Vec<AgedTicketKey>,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,6 +86,9 @@ impl LeaderRequest {
                     Some(address) => Self::AddMember { actor, peer: Peer { name, address } },
                     None => Self::RemoveMember { actor, name },
                 }
+            }
+            Self::ExchangeTicketKeys { group, .. } if version < FormatVersion::V4 => {
+                Self::GetTicketKeys { group }
             }
             request => request,
         })

@@ -13,7 +13,7 @@ use aws_lc_rs::{
 use parking_lot::RwLock;
 use rustls::server::ProducesTickets;
 use serde::{Deserialize, Serialize};
-use splice_api::{TICKET_KEY_PERIOD, TicketKeys, path};
+use splice_api::{AgedTicketKey, TICKET_KEY_PERIOD, TicketKeys, path};
 use splice_client::ControlClient;
 
 const FETCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -52,7 +52,7 @@ impl Ticketer {
         self.0.read().iter().map(export_key).collect()
     }
 
-    /// Adds a predecessor's keys. Control forgets those of an earlier leader.
+    /// Adds keys that precede the current ones.
     pub(crate) fn import_keys(&self, states: &[TicketKeyState]) {
         let import_key =
             |it: &TicketKeyState| TicketKey::new(&it.secret, Instant::now() - it.age, it.is_shared);
@@ -62,10 +62,31 @@ impl Ticketer {
     /// Follows the group's keys. It never returns.
     pub(crate) async fn fetch_keys_periodically(self: Arc<Self>, client: ControlClient) {
         loop {
-            let keys = client.get(path::GATEWAY_TICKET_KEYS).send::<TicketKeys>().await;
-            self.update_keys(&keys.unwrap_or_default().secrets, Instant::now());
+            let exchange = client.post(path::GATEWAY_TICKET_KEYS).json(&self.list_shared_keys());
+            let keys: TicketKeys = match exchange.send().await {
+                Ok(keys) => keys,
+                // Release 0.3.0 has no exchange.
+                Err(_) => client.get(path::GATEWAY_TICKET_KEYS).send().await.unwrap_or_default(),
+            };
+            self.add_earlier_keys(&keys.earlier_keys);
+            self.update_keys(&keys.secrets, Instant::now());
             tokio::time::sleep(FETCH_INTERVAL).await;
         }
+    }
+
+    fn list_shared_keys(&self) -> Vec<AgedTicketKey> {
+        let keys = self.export_keys().into_iter().filter(|key| key.is_shared);
+        keys.map(|key| AgedTicketKey { secret: key.secret, age_s: key.age.as_secs() as u32 })
+            .collect()
+    }
+
+    fn add_earlier_keys(&self, earlier_keys: &[AgedTicketKey]) {
+        let known = self.export_keys();
+        let new_keys =
+            earlier_keys.iter().filter(|key| known.iter().all(|it| it.secret != key.secret));
+        self.import_keys(&Vec::from_iter(new_keys.map(|&AgedTicketKey { secret, age_s }| {
+            TicketKeyState { secret, age: Duration::from_secs(age_s.into()), is_shared: true }
+        })));
     }
 
     pub(crate) fn update_keys(&self, secrets: &[[u8; 32]], now: Instant) {

@@ -156,6 +156,7 @@ fn register_endpoints() -> Registry {
             Get GATEWAY_WATCH watch::watch_gateway, "Watch the routes of the gateway's group";
             Get GATEWAY_MAP_VERSION watch::get_gateway_map_version, "Check that a watch is current";
             Get GATEWAY_TICKET_KEYS nodes::get_ticket_keys, "Get the group's session ticket keys";
+            Post GATEWAY_TICKET_KEYS nodes::exchange_ticket_keys, "Exchange session ticket keys";
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
             Post GATEWAY_LOAD affinity::record_gateway_load, "Report each service's traffic";
             Post GATEWAY_EVENTS diagnostics::record_gateway_events, "Report stalls and resets";

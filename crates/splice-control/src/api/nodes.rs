@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use splice_api::{
-    AgentHeartbeat, AgentInventory, AgentReport, ApiError, Committed, ErrorCode, ForceQuery,
-    Gateway, GatewayHeartbeat, GatewayInventory, GatewayRegistration, GatewayStop, Host,
-    HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, TicketKeys,
+    AgedTicketKey, AgentHeartbeat, AgentInventory, AgentReport, ApiError, Committed, ErrorCode,
+    ForceQuery, Gateway, GatewayHeartbeat, GatewayInventory, GatewayRegistration, GatewayStop,
+    Host, HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, TicketKeys,
 };
 use splice_map::{Command, FormatVersion, RecoveryStep};
 use splice_proto::id::ServiceId;
@@ -233,9 +233,16 @@ pub(super) async fn find_unknown_services(
 }
 
 pub(super) async fn get_ticket_keys(call: Call, _: NoBody) -> JsonResult<TicketKeys> {
+    exchange_ticket_keys(call, Vec::new()).await
+}
+
+pub(super) async fn exchange_ticket_keys(
+    call: Call,
+    keys: Vec<AgedTicketKey>,
+) -> JsonResult<TicketKeys> {
     let name = call.caller.get_name()?;
     // A gateway asks while it is still registering, and then has to retry.
     let group = (call.consensus.read_map().await?.get_gateway_group(&name).map(str::to_owned))
         .map_err(crate::error::build_unavailable_error)?;
-    call.call_leader(LeaderRequest::GetTicketKeys { group }).await
+    call.call_leader(LeaderRequest::ExchangeTicketKeys { group, keys }).await
 }

@@ -66,7 +66,10 @@ pub(super) async fn watch_gateway(call: Call<WatchQuery>, _: NoBody) -> WatchRes
 }
 
 /// Returns `since` if the gateway's view has not changed after it, or else the map's version.
-pub(super) async fn get_gateway_map_version(call: Call<WatchQuery>, _: NoBody) -> JsonResult<Committed> {
+pub(super) async fn get_gateway_map_version(
+    call: Call<WatchQuery>,
+    _: NoBody,
+) -> JsonResult<Committed> {
     let (name, since) = (call.caller.get_name()?, call.query.since);
     let event = call.consensus.read_map().await?.watch_gateway(&name, since)?;
     let unchanged_version = since.filter(|_| matches!(event, WatchEvent::Keepalive { .. }));

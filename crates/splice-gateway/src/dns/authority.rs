@@ -22,7 +22,7 @@ const MAX_ADDRESS_COUNT: usize = 8;
 const MAX_UDP_PAYLOAD_BYTES: u16 = 1232;
 /// The refresh, retry and expire fields of the SOA record. Only secondaries would use them.
 const SOA_INTERVAL_S: i32 = 3600;
-/// After this silence of control, the map may lack services whose creation has been acknowledged.
+/// After this time without a confirmation, the map may lack services whose creation has been acknowledged.
 const MAX_MAP_AGE: Duration =
     Duration::from_millis(WATCH_KEEPALIVE_INTERVAL.as_millis() as u64 * 3 / 2);
 
@@ -44,11 +44,7 @@ pub(crate) struct Authority {
 impl Authority {
     pub(crate) fn new(options: &DnsOptions) -> anyhow::Result<Self> {
         let (names, map_confirmed_at) = Default::default();
-        Ok(Self {
-            settings: options.parse_settings()?,
-            names,
-            map_confirmed_at,
-        })
+        Ok(Self { settings: options.parse_settings()?, names, map_confirmed_at })
     }
 
     /// Records that the map was current at `now`.

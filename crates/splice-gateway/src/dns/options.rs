@@ -46,7 +46,7 @@ impl DnsOptions {
         self.parse_settings().map(drop)
     }
 
-    pub(super) fn is_enabled(&self) -> bool {
+    pub(crate) fn is_enabled(&self) -> bool {
         !self.zones.is_empty()
     }
 

@@ -55,7 +55,6 @@ fn create_named_authority(urls: &[&str], get_name: impl Fn(usize) -> String) -> 
     let services = (0..).zip(urls).map(create_service).collect();
     authority.apply_delta(&GatewayView { services, ..Default::default() });
     authority.confirm_map(Instant::now() + Duration::from_hours(1));
-    authority.confirm_round_trip(Instant::now() + Duration::from_hours(1));
     authority
 }
 
@@ -316,13 +315,4 @@ fn service_name_with_a_gateway_label_never_resolves_to_another_service() {
     let authority = create_named_authority(&urls, |index| names[index].into());
     let results = names.map(|name| resolve_name(&authority, &format!("{name}.play.test")).unwrap());
     assert_eq!(results, [vec![100], vec![101], vec![]]);
-}
-
-#[test]
-fn delayed_watch_events_do_not_deny_a_name() {
-    let authority = create_empty_authority();
-    set_availability(&authority, |_| true);
-    authority.confirm_map(Instant::now() + Duration::from_hours(1));
-    authority.confirm_round_trip(Instant::now() - Duration::from_secs(5));
-    assert_eq!(resolve_name(&authority, "new.play.test"), Err(ResponseCode::ServFail));
 }
