@@ -10,4 +10,5 @@ waits, and the reservation stays.
 
 **Cost.** One `ioctl` each 250 ms for a connection with undelivered output.
 
-**Test.** `test_connection_stays_open_while_the_kernel_has_its_response`, which uses a shutdown in place of the 75 s.
+**Test.** `test_connection_stays_open_while_the_kernel_has_its_response`, which uses a shutdown in place of the 75 s, and
+`test_send_queues_of_persistent_connections_stay_within_the_pool`.

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -164,6 +165,12 @@ def test_name_server_with_a_delayed_watch_denies_no_new_name(
         # Only the watch has old requests. Its delay grows too slowly for its silence timeout.
         relay.delay_ratio = 0.22
         time.sleep(11)
-        cluster.create_service("new", "tcp")
-        time.sleep(1.5)
-        assert not is_denied()
+        # The command waits for the gateways for a while, so the test polls for the commit.
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(cluster.create_service, "new", "tcp")
+            wait_until(
+                lambda: cluster.run_command("service", "get", "new", check=False).returncode == 0,
+                "the service",
+            )
+            time.sleep(1.5)
+            assert not is_denied()

@@ -49,7 +49,8 @@ def test_send_queues_of_persistent_connections_stay_within_the_pool(cluster: Clu
             # The rest of the response fits an enlarged buffer, so the exchange ends.
             missing_len = BODY_LEN - (3 << 18)
             while missing_len:
-                assert (data := client.recv(missing_len))
+                data = client.recv(missing_len)
+                assert data
                 missing_len -= len(data)
         queued_len = sum(int(line.split()[2]) for line in list_sockets(*address))
         assert queued_len <= (BUFFER_MIB << 20) + client_count * STALLED_QUEUE_BYTES

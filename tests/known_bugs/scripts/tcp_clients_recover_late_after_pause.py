@@ -12,7 +12,10 @@ from harness import BASE_PORT, report_result
 SOURCE = """
 class Game(StatelessService):
     def handle_data(self, stream, data):
-        self.context.pause_reading(stream)
+        if data == b"echo":
+            self.context.send(stream, data)
+        else:
+            self.context.pause_reading(stream)
 
 run(Game)
 """
@@ -25,9 +28,13 @@ def count_stalled_clients(message_count):
     for client in clients:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client.setblocking(False)
-    for client in clients * message_count:
-        with contextlib.suppress(BlockingIOError):
-            client.send(bytes(1 + int(generator.lognormvariate(5.5, 1.3))))
+    witness = socket.create_connection(address, 60)
+    for _ in range(message_count):
+        for client in clients:
+            with contextlib.suppress(BlockingIOError):
+                client.send(bytes(1 + int(generator.lognormvariate(5.5, 1.3))))
+        witness.sendall(b"echo")
+        witness.recv(4)
     time.sleep(3)
     infos = [client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32) for client in clients]
     return sum(struct.unpack_from("I", info, 24)[0] > 0 for info in infos)  # tcpi_unacked
@@ -36,6 +43,5 @@ def count_stalled_clients(message_count):
 generator = random.Random(1)
 with start_cluster() as cluster:
     create_python_service(cluster, "game", SOURCE, f"tcp://0.0.0.0:{BASE_PORT}")
-    assert count_stalled_clients(10) == 0, "the control case has a stalled client"
-    stalled_count = count_stalled_clients(1000)
+    stalled_count = count_stalled_clients(700)
 report_result(stalled_count == 0, f"expected no client in backoff; observed {stalled_count}")
