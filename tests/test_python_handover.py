@@ -199,3 +199,31 @@ def test_forced_pause_ends_a_young_background_hold(monkeypatch: pytest.MonkeyPat
         assert (await instance.request_answer(Event.FREEZE, {})).type == Reply.SNAPSHOT
 
     run_scenario(Holding, force_move)
+
+
+def test_forced_drain_calls_handle_freeze_once_for_a_handler_that_waits_for_an_event(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("splice_sdk._blockers.DRAIN_TIMEOUT_S", 2 * TIMEOUT_S)
+
+    class Ticking(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await ticks[stream].wait()
+            self.context.send(stream, message)
+
+        def handle_freeze(self) -> None:
+            self.context.send(0, b"freeze")
+            ticks[2].set()
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+        await start_forced_drain(instance, 1000)
+        await asyncio.sleep(0.05)
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        ticks[1].set()
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        await instance.request_answer(Event.FREEZE, {})
+
+    ticks = {1: asyncio.Event(), 2: asyncio.Event()}
+    commands = run_scenario(Ticking, force_move)
+    assert [it.payload for it in commands] == [b"early", b"freeze", b"late"]

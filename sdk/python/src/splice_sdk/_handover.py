@@ -57,6 +57,7 @@ class Source:
         self._task: asyncio.Task[None] | None = None
         # The `Failed` frame for the first error of this move. It answers every later request.
         self._failure: bytes | None = None
+        self._has_called_freeze = False
 
     def schedule_step(self, event: int) -> None:
         self._steps.append(event)
@@ -84,6 +85,7 @@ class Source:
 
     def _end_tracking(self) -> None:
         self._state.dirty_parts, self._state.is_move_forced = None, False
+        self._has_called_freeze = False
         self._scheduler.admit_events()
         if self._state.subscriptions:
             self._state.subscriptions.end_move()
@@ -131,6 +133,8 @@ class Source:
             # The pause of a forced move would interrupt the handlers that have started meanwhile.
             if self._state.is_move_forced and has_young_event_work(self._state):
                 self._scheduler.withhold_events()
+                if self._service._freezes_in_drain:  # A handler may wait for a withheld event.
+                    await self._call_freeze_hook()
                 await wait_for_event_work(self._state)
             self._blockers.check_movable()
             return encode_frame(Reply.DRAINED, 0)
@@ -178,12 +182,18 @@ class Source:
         state = self._state
         pause_time = time.monotonic()
         state.set_input_withheld(True)
-        await resolve_result(self._service.handle_freeze(), "handle_freeze")
+        await self._call_freeze_hook()
         await self._end_holds(pause_time)
         if state.subscriptions:
             await state.subscriptions.cut_input()
             await self._end_holds(pause_time + CLEANUP_WAIT_S)
         self._blockers.check_movable()
+
+    async def _call_freeze_hook(self) -> None:
+        if not self._has_called_freeze:
+            self._has_called_freeze = True
+            await resolve_result(self._service.handle_freeze(), "handle_freeze")
+            self._raise_if_aborted()
 
     async def _end_holds(self, start_time: float) -> None:
         self._raise_if_aborted()

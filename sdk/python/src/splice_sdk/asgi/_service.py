@@ -52,6 +52,8 @@ SHUTDOWN_DELAY_S = 0.1
 
 class AsgiService(Service):
     supports_replicas = False
+    # Its `handle_freeze` checks the endpoints, which must not run any more afterwards.
+    _freezes_in_drain = False
 
     def __init__(
         self, host: Host, settings: Settings, state: object, hooks: Hooks, restarts_ahead: bool
