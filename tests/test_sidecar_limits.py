@@ -186,3 +186,19 @@ def test_close_of_a_connection_discards_the_input_of_its_moved_stream(cluster: C
     assert (
         send_line(monitor, monitor_stream, b"report") == b"hello,wrong password,hello,closed,closed"
     )
+
+
+def test_repeated_kill_of_the_child_is_a_failover(isolated_cluster: Cluster) -> None:
+    get_pids = "[(os := __import__('os')).getpid(), os.getppid()]"
+    service = create_service(isolated_cluster, SERVICE)
+    isolated_cluster.run_command("service", "update", SERVICE, "--replicas=1")
+    with service.connect_client() as client:
+        for _ in range(2):
+            child_pid, sidecar_pid = service.read_value(client, get_pids)
+
+            def is_protected(pid: int = sidecar_pid) -> bool:
+                return bool(wait_for_protection(isolated_cluster)["holder"]["pid"] == pid)
+
+            wait_until(is_protected, "a replica of the current holder")
+            os.kill(child_pid, signal.SIGKILL)
+        assert service.read_value(client, get_pids)[0] != child_pid

@@ -278,7 +278,7 @@ impl Bridge {
         if let Err(error) = self.channel.write_output()
             && !self.is_finished
         {
-            context.fail(format!("{error:#}"));
+            context.fail(format!("{:#}", self.child.add_exit_status(error)));
         } else if self.channel.backlog_bytes() > MAX_EVENT_BACKLOG_BYTES {
             context.fail(format!(
                 "the service left over {MAX_EVENT_BACKLOG_BYTES} bytes of events unread"
@@ -304,9 +304,12 @@ impl Service for Bridge {
     fn handle_io(&mut self, context: &mut Context, key: u32) {
         // The commands that precede an exit still count.
         let read_result = self.channel.read_input();
-        let mut result = self.apply_frames(context).and(read_result);
+        let mut result = self.apply_frames(context);
         if key == EXIT_KEY {
             result = self.child.ensure_running().and(result);
+        }
+        if result.is_ok() && !context.is_finishing() {
+            result = read_result.map_err(|error| self.child.add_exit_status(error));
         }
         self.check_child(context, result);
     }

@@ -35,6 +35,9 @@ const DEFAULT_EXIT_TIMEOUT_MS: u64 = 5_000;
 /// A takeover waits for a fenced instance to stop, so its child gets less time.
 const DEFAULT_FENCED_EXIT_TIMEOUT_MS: u64 = 500;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const EXIT_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The exit code of a wrapper script whose command got SIGKILL.
+const SHELL_KILL_CODE: i32 = 137;
 const REAP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The child's command and timeouts. The defaults apply only without an agent, so that they never
@@ -72,6 +75,7 @@ pub(crate) struct Child {
     /// When the child was asked to exit, and how long it may take.
     exit_request: Option<(Instant, Duration)>,
     is_group_terminated: bool,
+    has_awaited_status: bool,
 }
 
 impl Child {
@@ -94,6 +98,7 @@ impl Child {
             last_reap_time: Instant::now(),
             exit_request: None,
             is_group_terminated: false,
+            has_awaited_status: false,
         })
     }
 
@@ -133,8 +138,23 @@ impl Child {
     pub fn ensure_running(&mut self) -> Result<()> {
         self.reap_children();
         match self.exit_status {
-            Some(status) => bail!("{:?} ended with {status}", self.arguments.command[0]),
+            Some(status) => {
+                let signal = if status.code() == Some(SHELL_KILL_CODE) { " (SIGKILL)" } else { "" };
+                bail!("{:?} ended with {status}{signal}", self.arguments.command[0])
+            }
             None => Ok(()),
+        }
+    }
+
+    /// Adds the child's exit status to an `error` of its socket, which closes just before the exit.
+    /// Control tells an external kill from a crash by that status. Only the first call waits.
+    pub fn add_exit_status(&mut self, error: anyhow::Error) -> anyhow::Error {
+        if !std::mem::replace(&mut self.has_awaited_status, true) {
+            self.wait_for_exit(EXIT_STATUS_TIMEOUT);
+        }
+        match self.ensure_running() {
+            Ok(()) => error,
+            Err(exit) => error.context(exit),
         }
     }
 
