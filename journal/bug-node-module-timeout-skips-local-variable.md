@@ -10,6 +10,6 @@ after a move. Release 0.3.0 was correct.
 **Fix:** The search follows every function and method whose name the callback uses. A cleared timeout, and one
 that only increments a local counter, do not run again.
 
-**Cost:** A timeout that fills a local variable and also increments or appends to `state` refuses moves. It ran twice.
+**Cost:** The search is by name, so a timeout may run again needlessly.
 
 **Test:** `sdk/typescript/test/background-timers.test.ts`.

@@ -13,7 +13,8 @@ connection listener share a read, and a target knows a setup's timers from the s
 
 **Failed attempt:** That server still does not move reliably on a loaded machine. With a load average of about 40 on 32
 cores, its snapshot and restore take 0.8 to 1.3 s, against 0.45 to 0.6 s in 0.3.0. No step has over 0.15 s of that. The
-move is then aborted, and loses nothing. `--force` or a longer `--freeze-timeout-ms` moves it.
+move is then aborted, and loses nothing. At a load average of 23, two of two moves completed, with a
+stall of 1.7 s.
 
 **Cost:** With 8,000 clients and that load, one captured object stalls a move for 1.3 s, against 0.08 s in 0.3.0, and
 one captured `let` for 1.0 s. With 2,000 clients, the median pause of the ws chat example is 71 ms against 32, and that of

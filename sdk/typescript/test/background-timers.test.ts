@@ -46,17 +46,30 @@ const buildLoader = (callback: string): ProgramCase => ({
   expected: ["5,1", "5,1"],
 });
 
+const buildStart = (start: string, condition = "true"): ProgramCase => ({
+  source: `
+    const state = { chips: 0 }, prices = new Map();
+    ${start}
+    wss.on("connection", (socket) => socket.on("message", async () => {
+      await started;
+      socket.send(${condition} && (state.chips -= 10));
+    }));
+    await serve({ state, localVariables: ["prices"] });`,
+  messages: ["", "", ""],
+  expected: ["90", "80", "70"],
+});
+
 testPrograms(WS_PRELUDE, {
-  "a module's timeout that fills a local variable and increments the state refuses moves": {
-    source: `
-      const state = { loadCount: 0 }, prices = new Map();
-      setTimeout(() => { state.loadCount++; prices.set("apple", 5); }, 1);
-      wss.on("connection", (socket) => socket.on("message", () => socket.send(prices.get("apple"))));
-      await serve({ state, localVariables: ["prices"] });`,
-    messages: ["", ""],
-    expected: ["5"],
-    refusal: /the timeout from server.mjs:\d+ that changes both state and "prices"/,
-  },
+  "a timeout that fills a local variable changes the state once": buildStart(
+    "setTimeout(() => { state.chips += 100; prices.set(1, 5); }, 1); const started = sleep(20);",
+    "prices.get(1) === 5",
+  ),
+  "a timeout that resolves a promise changes the state once": buildStart(
+    "const started = new Promise((done) => setTimeout(() => { state.chips = 100; done(); }, 1));",
+  ),
+  "the code after a module's sleep changes the state once": buildStart(
+    "const started = sleep(1).then(() => { state.chips += 100; });",
+  ),
   "a module's timeout runs again if a function fills a local variable":
     buildLoader("() => loadPrices()"),
   "a module's timeout runs again if a method fills a local variable":

@@ -26,24 +26,18 @@ import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
 import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
 import { checkValue, findProblem } from "./value-graph.js";
-import type { CallEffects } from "./variables/call-effects.js";
 import { describeLoop } from "./variables/loop-variables.js";
 import { runInSlices } from "./variables/steps.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
+import { ModuleTimeouts, type TimeoutRecord } from "./work/module-timeouts.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { finishStartup, resumeConsumers } from "./work/queue-consumers.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
-import {
-  getLoopTime,
-  resumeTimers,
-  scanSubjects,
-  snapshotTimers,
-  type TrackedTimer,
-} from "./work/timers.js";
+import { resumeTimers, scanSubjects, snapshotTimers } from "./work/timers.js";
 import { promoteYoungObjects } from "./young-generation.js";
 
 /** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
@@ -93,6 +87,7 @@ interface Snapshot<Connections> extends RecoveryRecord {
   movableTimers?: TimersRecord;
   windows?: WindowRecord[];
   aliases?: Alias[];
+  repeatedTimeouts?: TimeoutRecord[];
 }
 
 /** Each connection is a part. `Connections` holds what can change without the adapter's notice. */
@@ -109,7 +104,7 @@ export abstract class AdapterService<Connections> implements Service {
   #timers: Timers<Record<string, never>>;
   #callbackTimeoutMs: number;
   #initialKeys: string[];
-  #moduleTimers: [TrackedTimer, durationMs: number][];
+  #moduleTimeouts: ModuleTimeouts;
   #isForced = false;
   /** On a target, the parts since the last `promoteYoungObjects`. */
   #youngPartCount = 0;
@@ -153,10 +148,7 @@ export abstract class AdapterService<Connections> implements Service {
     if (this.#parts) this.#parts.context = context;
     this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
     this.#timers.attachContext(context);
-    // A module's timer must not run on the target's initial state.
-    const now = getLoopTime();
-    for (const timer of this.work.listTimers()) timer.suspendTimer(timer.getRemainingMs(now));
-    this.#moduleTimers = this.work.listTimers().map((it) => [it, it.timer._idleTimeout]);
+    this.#moduleTimeouts = new ModuleTimeouts(this.work);
     context.state.callExternalHandler = (handler) => {
       ignoreCurrentInput();
       return this.work.serviceOwner.callFunction(handler);
@@ -252,7 +244,6 @@ export abstract class AdapterService<Connections> implements Service {
     await runInSlices(scanSubjects(this.work.listTimers()), TIMER_SCAN_TIMEOUT_MS, move.signal);
     await this.#variableCheck?.rescanVariables(move);
     this.#checkSubscribers();
-    this.#checkModuleTimeouts();
     this.work.classifyPackageTimers();
     this.#requests.suspendRequests();
     this.#findUnmovableValues(this.#uncopiedKeys);
@@ -283,6 +274,9 @@ export abstract class AdapterService<Connections> implements Service {
     const timers = snapshotTimers(this.work.listTimers());
     const { state = {}, snapshot } = this.options;
     const hookValue: [unknown] | undefined = snapshot && [await snapshot.call(this.options)];
+    const [endedModuleTimers, repeatedTimeouts] = this.#moduleTimeouts.describeTimeouts(
+      (functions) => this.#variableCheck?.usesLocalVariable(functions) ?? false,
+    );
     const record: Snapshot<Connections> = {
       version: SNAPSHOT_VERSION,
       ...this.#omitUnmovableValues({ hookValue }),
@@ -297,10 +291,9 @@ export abstract class AdapterService<Connections> implements Service {
       ...timers,
       timerHistory: {
         setupIds: this.work.setupTimerIds,
-        endedModuleTimers: this.#moduleTimers
-          .filter(([timer]) => this.#hasEndedForService(timer))
-          .map(([{ key }, durationMs]) => [key, durationMs]),
+        endedModuleTimers,
       },
+      repeatedTimeouts,
       loops: new Map(
         this.listOwners().flatMap((owner) => {
           const loop = describeLoop(owner);
@@ -334,6 +327,7 @@ export abstract class AdapterService<Connections> implements Service {
       if (get && !set) Reflect.deleteProperty(movedState, key);
     Object.assign(state, movedState);
     for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
+    this.#moduleTimeouts.restoreTimeouts(snapshot.repeatedTimeouts ?? []);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
     const recovery = new Recovery(this.work, snapshot, startTime, this.#variableCheck);
@@ -353,6 +347,7 @@ export abstract class AdapterService<Connections> implements Service {
     this.#parts?.forgetKeys();
     resumeConsumers();
     this.#timers.startInitialTimers();
+    const repetition = this.#moduleTimeouts.repeatTimeouts(() => this.saveState());
     resumeTimers(this.work.listTimers());
     const { handleActivate } = this.options;
     if (handleActivate) {
@@ -364,6 +359,7 @@ export abstract class AdapterService<Connections> implements Service {
       await (this.#variableCheck?.runInitializer(activate, handleActivate) ?? activate());
     }
     this.work.observeBackgroundIntervals();
+    await repetition;
     this.#requests.resumeRequests();
   }
 
@@ -448,29 +444,6 @@ export abstract class AdapterService<Connections> implements Service {
     };
   }
 
-  /** A module's timeout that has prepared its own process must run in the target too. */
-  #hasEndedForService(tracked: TrackedTimer): boolean {
-    if (!isFinishedTimeout(tracked)) return false;
-    const effects = this.#findTimeoutEffects(tracked);
-    return !effects?.usesLocalVariable || effects.updatesState;
-  }
-
-  /** Returns undefined if the timeout was cleared before it fired, which Node marks with -1. */
-  #findTimeoutEffects({ timer, callback }: TrackedTimer): CallEffects | undefined {
-    if (timer._idleTimeout === -1) return;
-    return this.#variableCheck?.findCallEffects([callback, ...(timer._timerArgs ?? [])]);
-  }
-
-  /** Refuses the move for a module's timeout that the target can neither repeat nor skip. */
-  #checkModuleTimeouts(): void {
-    for (const [tracked] of this.#moduleTimers.filter(([it]) => isFinishedTimeout(it))) {
-      const { filledName, updatesState } = this.#findTimeoutEffects(tracked) ?? {};
-      if (!filledName || !updatesState) continue;
-      const description = `the timeout from ${tracked.location} that changes both state and "${filledName}"`;
-      this.#addUnmovableValue(this.work.serviceOwner, description);
-    }
-  }
-
   #checkSubscribers(): void {
     const description = findUndeclaredSubscriber(this.work.isIgnoredFeed);
     if (!description) return;
@@ -515,10 +488,4 @@ export abstract class AdapterService<Connections> implements Service {
     if (description)
       this.#unmovableValues.push(this.work.startOperation(owner, description, "permanent"));
   }
-}
-
-/** Returns whether a timeout has ended without starting a timer or I/O, or resolving a promise. */
-function isFinishedTimeout({ timer, isRepeating, lineage }: TrackedTimer): boolean {
-  const hasContinued = lineage?.hasOpenedResource || lineage?.hasResolvedPromise;
-  return timer._destroyed && !isRepeating && !hasContinued;
 }

@@ -7,7 +7,6 @@
 import { MoveRefusedError } from "../../holds.js";
 import type { MoveInfo } from "../../service.js";
 import type { Owner } from "../work/owner.js";
-import { type CallEffects, findCallEffects } from "./call-effects.js";
 import { Comparer, type Difference } from "./comparer.js";
 import {
   CONNECTIONS_PER_BATCH,
@@ -19,6 +18,7 @@ import { recordInitialObjects } from "./initial-objects.js";
 import { ModuleCheck, type ModuleVariable } from "./module-check.js";
 import { ModuleScopes } from "./module-scopes.js";
 import { listPackageExports } from "./packages.js";
+import { buildNamePattern } from "./source-text.js";
 import { runInSlices, type Steps } from "./steps.js";
 import { isObject } from "./value-kinds.js";
 
@@ -48,8 +48,6 @@ export interface VariablesRecord {
 export class VariableCheck {
   #comparer: Comparer;
   #modules: ModuleScopes;
-  /** The variables that refer to `state`. */
-  #stateNames: string[];
   #moduleCheck: ModuleCheck;
   #connectionCheck: ConnectionCheck;
   readonly sourceKey: number;
@@ -69,9 +67,6 @@ export class VariableCheck {
     const modules = new ModuleScopes(listFrameworkProperties);
     this.#modules = modules;
     this.sourceKey = modules.sourceKey;
-    this.#stateNames = [...modules.readVariables()]
-      .filter(([, values]) => state && values.has(state))
-      .map(([name]) => name);
     recordInitialObjects(modules.readVariables(), modules.findUsedNames(snapshotHooks), state);
     this.#comparer = new Comparer(modules.source, localNames, listOwners);
     if (state) this.#comparer.skippedObjects.add(state);
@@ -86,8 +81,15 @@ export class VariableCheck {
     return this.#moduleCheck.runInitializer(initialize, hook);
   }
 
-  findCallEffects(functions: unknown[]): CallEffects {
-    return findCallEffects(functions, this.#modules, this.#comparer.localNames, this.#stateNames);
+  /** Returns whether a call of `functions` may use one of `localVariables` other than as a counter. */
+  usesLocalVariable(functions: unknown[]): boolean {
+    const { localNames } = this.#comparer;
+    if (localNames.length === 0) return false;
+    const source = this.#modules.listReachableSources(functions).join(";\n");
+    const increment = String.raw`[\w$.[\]]*(\+\+|--|\s*[-+*/]=)`;
+    return localNames.some((name) =>
+      new RegExp(String.raw`(?<!\+\+|--)${buildNamePattern(name)}(?!${increment})`).test(source),
+    );
   }
 
   async scanVariables({ isForced, signal }: MoveInfo): Promise<void> {
