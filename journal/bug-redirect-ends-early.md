@@ -9,6 +9,7 @@ SIGTERM, and a full host or pool. The test for these found a fourth.
 | SIGTERM disabled it. | It lasts until the termination timeout. |
 | Control ended it whenever capacity was low. | It does so only if a move, replica or first instance is waiting. |
 | The source took the close of a redirected link as proof that the gateway had read the redirect. After 6 s of a one-way outage, the gateway closes that link for its timeout. | A close counts only if the gateway has answered `Prepare`. |
+| The close of a link that had carried one redirect also ended the later ones. An independent tester of clients, a model, found it with a readdress and then a move. | That answer must concern the latest holder. |
 
 A slow gateway can read `Prepare` and `Released` at once, and then answers neither. So that this extends nothing, control's
 confirmation of the route now says whether every gateway has it, or only the live ones.
@@ -21,5 +22,5 @@ termination timeout.
 **Not fixed.** The redirect cannot outlast a process that must exit. It also yields its address to a waiting launch, because a dead gateway, which
 looks the same, would otherwise hold up a takeover for a minute.
 
-**Tests.** `test_source_redirects_after_its_retire_timeout_or_sigterm`, `released_source_redirects_a_gateway_with_clients_until_its_tunnel_timeout`
-and `extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits`.
+**Tests.** `test_source_redirects_after_its_retire_timeout_or_sigterm`, `released_source_redirects_a_gateway_with_clients_until_its_tunnel_timeout`,
+`redirect_that_a_gateway_has_read_does_not_end_a_later_one` and `extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits`.

@@ -231,6 +231,29 @@ fn readdress_keeps_the_instance_running_and_frees_the_old_address() {
 }
 
 #[test]
+fn redirect_that_a_gateway_has_read_does_not_end_a_later_one() {
+    let mut fixture = Fixture::new();
+    fixture.open_stream();
+    let targets = [7, 8].map(|it| Placement { instance_id: InstanceId(0), ..create_placement(it) });
+    let holder = &mut fixture.instances[0];
+    holder.set_min_extension_epoch(Some(Epoch(0)));
+    for target in targets {
+        let mut route = create_route(0, Some(target));
+        route.holder = Some(*holder.placement());
+        holder.handle_route(&route);
+        holder.handle_bound(target.epoch);
+        fixture.now += Duration::from_secs(1);
+        holder.handle_time(fixture.now);
+    }
+    fixture.unreachable_epochs = vec![7];
+    fixture.run_until_idle();
+    assert_eq!(fixture.upstream.holder(), Some(&targets[0]));
+    fixture.instances[0].handle_route_propagated(Epoch(8));
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(!fixture.actions.contains(&(0, Action::Unbind(targets[0]))));
+}
+
+#[test]
 fn gateway_sends_nothing_to_another_instance_at_the_address() {
     let Fixture { mut upstream, now, .. } = Fixture::without_tunnel(16 << 20);
     let Some(upstream::Action::Dial { link, .. }) = upstream.poll_action() else { panic!() };

@@ -223,7 +223,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether the driver may delay the next turn to batch its input.
     pub fn can_delay_turn(&self) -> bool {
         let is_copy_due = self.next_transfer_deadline().is_some_and(|it| it <= self.context.now);
-        self.is_delivering() && !is_copy_due && !self.has_work() && !self.is_awaiting_replica()
+        let is_output_held = self.is_awaiting_replica() || self.is_first_checkpoint_awaited();
+        self.is_delivering() && !is_copy_due && !self.has_work() && !is_output_held
     }
 
     /// Returns whether the service takes client events and timers now.

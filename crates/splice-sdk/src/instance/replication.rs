@@ -77,6 +77,12 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.replication.replicator.as_ref().is_some_and(|it| it.get_block_time().is_some())
     }
 
+    /// Returns whether all output waits for a whole copy of the state, as after a protected move.
+    pub(super) fn is_first_checkpoint_awaited(&self) -> bool {
+        self.is_gated()
+            && !self.replication.replicator.as_ref().is_some_and(Replicator::has_checkpoint)
+    }
+
     /// Returns whether the replica is so late that the service must get no events.
     pub(super) fn is_blocked(&self) -> bool {
         match &self.replication.replicator {
@@ -211,10 +217,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
         self.advance_replica_query(driver);
 
-        let has_checkpoint =
-            self.replication.replicator.as_ref().is_some_and(Replicator::has_checkpoint);
-        let is_withholding =
-            is_gated && (!has_checkpoint || self.context.holder.is_paused_for_move());
+        let is_withholding = self.is_first_checkpoint_awaited()
+            || is_gated && self.context.holder.is_paused_for_move();
         if !self.is_blocked() && !self.is_checkpoint_pending() && !is_withholding {
             self.replication.keepalive_time = None;
         } else if *self.replication.keepalive_time.get_or_insert(now) + KEEPALIVE_INTERVAL <= now {

@@ -225,3 +225,23 @@ fn checkpoint_that_waits_for_a_timer_lets_it_run_and_keeps_the_replica() {
     world.wait_for_protection();
     assert_eq!(world.list_protected_instances(), Some(instance_ids));
 }
+
+#[test]
+fn target_sleeps_for_no_batch_while_its_first_checkpoint_stalls_clients() {
+    use crate::{environment::Options, world::World};
+
+    let options = Options { has_replicas: true, has_move_faults: true, ..Options::default() };
+    let mut world = World::new(Environment::new(0, options));
+    for _ in 0..5 {
+        world.wait_for_protection();
+        let old_ids: Vec<_> = world.instances.keys().copied().collect();
+        let request = splice_api::MoveRequest { service: "service0".into(), ..Default::default() };
+        world.environment.commit_command(Command::RequestMove(request)).unwrap();
+        let can_delay_turn = (0..10_000).find_map(|_| {
+            world.run_step(3);
+            let mut targets = world.instances.iter().filter(|(id, _)| !old_ids.contains(id));
+            targets.find(|(_, it)| it.is_gated()).map(|(_, it)| it.core.can_delay_turn())
+        });
+        assert_eq!(can_delay_turn, Some(false));
+    }
+}
