@@ -12,14 +12,17 @@ import (
 const (
 	// A closed stream no longer counts against its connection's limit, but its handlers remain.
 	maxClosingStreamCount = 1024
-	// unknownConnection is that of a stream that has none, or that was opened before a move.
+	// unknownConnection is that of a stream that has none, or that an older sidecar has moved.
 	unknownConnection ConnectionID = 0
 )
 
 // clientTable keeps the handlers of a connection's streams between its open and its close.
 type clientTable struct {
-	streamConnections  map[StreamID]ConnectionID
+	streamConnections map[StreamID]ConnectionID
+	// openingConnections holds those whose open handler is queued or unfinished.
 	openingConnections map[ConnectionID]bool
+	// refusedOpens holds the payload of each Open on a closed connection. Such a stream runs no handler.
+	refusedOpens map[StreamID][]byte
 	// closingCounts holds the number of each connection's closed streams with unfinished handlers.
 	closingCounts map[ConnectionID]int
 	// failedIDs holds the streams and connections that were reset for an error.
@@ -41,6 +44,7 @@ func newClientTable() clientTable {
 	return clientTable{
 		streamConnections:  map[StreamID]ConnectionID{},
 		openingConnections: map[ConnectionID]bool{},
+		refusedOpens:       map[StreamID][]byte{},
 		closingCounts:      map[ConnectionID]int{},
 		closeTimes:         map[uint64]time.Time{},
 		failedIDs:          map[uint64]bool{},
@@ -49,10 +53,24 @@ func newClientTable() clientTable {
 }
 
 func (i *instance) dispatchClientEvent(event frame.Frame) {
-	if event.Type == frame.Open {
-		info := struct{ Connection ConnectionID }{noConnection}
+	switch event.Type {
+	case frame.StreamConnection:
+		if len(event.Payload) == 8 {
+			i.clients.streamConnections[StreamID(event.ID)] = ConnectionID(binary.LittleEndian.Uint64(event.Payload))
+		}
+		return
+	case frame.ConnectionOpen:
+		i.clients.openingConnections[ConnectionID(event.ID)] = true
+	case frame.Open:
+		info := struct {
+			Connection ConnectionID
+			IsRefused  bool `json:"is_refused"`
+		}{Connection: noConnection}
 		json.Unmarshal(event.Payload, &info) // The handler reports an invalid payload.
 		i.clients.streamConnections[StreamID(event.ID)] = info.Connection
+		if info.IsRefused {
+			i.clients.closeTimes[uint64(info.Connection)] = time.Now()
+		}
 	}
 	if event.Type == frame.Ping && (event.ID == 0 || i.queues[queueKey{id: event.ID}] == nil) {
 		i.output.writeFrame(frame.Pong, event.ID)
@@ -62,9 +80,11 @@ func (i *instance) dispatchClientEvent(event frame.Frame) {
 }
 
 func (i *instance) canStartHandler(event frame.Frame) bool {
-	// The target would not know to discard the input of a failed stream.
-	if i.move != nil && i.move.suspendsQueues && !i.hasFailed(event) {
+	if i.move != nil && i.move.suspendsQueues {
 		return false
+	}
+	if event.Type == frame.Open {
+		return !i.clients.openingConnections[i.getConnection(event.ID)]
 	}
 	counts := i.clients.closingCounts
 	return event.Type != frame.ConnectionClose ||
@@ -80,11 +100,19 @@ func (i *instance) isClosedByService(id uint64) bool {
 	if len(i.clients.closeTimes) == 0 || i.clients.hasServiceFinished {
 		return i.clients.hasServiceFinished
 	}
-	connection := i.clients.streamConnections[StreamID(id)]
-	if q := i.queues[queueKey{id: id}]; q != nil && q.closingConnection != nil {
-		connection = *q.closingConnection
+	return !i.clients.closeTimes[id].IsZero() || i.isConnectionClosed(id)
+}
+
+func (i *instance) isConnectionClosed(stream uint64) bool {
+	connection := i.getConnection(stream)
+	return connection != unknownConnection && !i.clients.closeTimes[uint64(connection)].IsZero()
+}
+
+func (i *instance) getConnection(stream uint64) ConnectionID {
+	if q := i.queues[queueKey{id: stream}]; q != nil && q.closingConnection != nil {
+		return *q.closingConnection
 	}
-	return !i.clients.closeTimes[id].IsZero() || connection != unknownConnection && !i.clients.closeTimes[uint64(connection)].IsZero()
+	return i.clients.streamConnections[StreamID(stream)]
 }
 
 // recordCommand applies at once what the sidecar would confirm only after further events.
@@ -95,6 +123,10 @@ func (i *instance) recordCommand(command frame.Type, id uint64) {
 		i.endRequest(StreamID(id))
 	case frame.Respond, frame.FinishStream:
 		i.endRequest(StreamID(id))
+	case frame.SetTimer, frame.CancelTimer:
+		if q := i.queues[queueKey{id, true}]; q != nil && i.move != nil && i.move.suspendsQueues {
+			q.events, q.sizeBytes = nil, 0 // A withheld timer would fire long after this command.
+		}
 	case frame.FinishService:
 		i.clients.hasServiceFinished = true
 	}
@@ -149,10 +181,22 @@ func (i *instance) runHandler(event frame.Frame) {
 		return
 	}
 	switch event.Type {
+	case frame.ConnectionOpen:
+		defer i.endConnectionOpen(ConnectionID(event.ID))
+	case frame.Open:
+		if i.isConnectionClosed(event.ID) {
+			i.clients.refusedOpens[StreamID(event.ID)] = event.Payload
+		}
 	case frame.Close, frame.ConnectionClose, frame.HTTPClose:
 		isClose = true
 		delete(i.clients.failedIDs, event.ID)
 		delete(i.clients.closeTimes, event.ID)
+	}
+	if event.Type != frame.Timer && event.Type != frame.Ping && i.clients.refusedOpens[StreamID(event.ID)] != nil {
+		if isClose {
+			delete(i.clients.refusedOpens, StreamID(event.ID))
+		}
+		return
 	}
 	current := i.currentTask
 	err := catchPanic(func() error { return i.callHandler(event) })
@@ -205,7 +249,7 @@ func (i *instance) callHandler(event frame.Frame) error {
 	case frame.StreamStatus:
 		return callWithJSON(service.HandleStatus, stream, payload)
 	case frame.ConnectionOpen:
-		return callWithJSON(i.handleConnectionOpen, connection, payload)
+		return callWithJSON(service.HandleConnectionOpen, connection, payload)
 	case frame.ConnectionClose:
 		return callWithJSON(service.HandleConnectionClose, connection, payload)
 	case frame.StreamOpened:
@@ -223,18 +267,13 @@ func (i *instance) callHandler(event frame.Frame) error {
 	return nil
 }
 
-func (i *instance) handleConnectionOpen(connection ConnectionID, info ConnectionInfo) error {
-	i.clients.openingConnections[connection] = true
-	defer i.changed.Broadcast()
-	defer delete(i.clients.openingConnections, connection)
-	return callWithValue(i.service.HandleConnectionOpen, connection, info)
+func (i *instance) endConnectionOpen(connection ConnectionID) {
+	delete(i.clients.openingConnections, connection)
+	i.changed.Broadcast()
 }
 
 func (i *instance) handleOpen(stream StreamID, info StreamInfo) error {
 	i.endRequest(stream)
-	if info.Connection != nil {
-		i.waitUntil(func() bool { return !i.clients.openingConnections[*info.Connection] })
-	}
 	return callWithValue(i.service.HandleOpen, stream, info)
 }
 

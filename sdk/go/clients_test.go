@@ -89,6 +89,7 @@ func TestInputOfARefusedConnectionIsDiscarded(t *testing.T) {
 			r.context.Await(func() { time.Sleep(20 * time.Millisecond) })
 			return r.context.CloseConnection(connection, 1)
 		}
+		r.HandleOpen = func(splice.StreamID, splice.StreamInfo) error { return r.recordCall("open") }
 	})
 	r.sendEvent(frame.ConnectionOpen, 1, "{}")
 	r.sendEvent(frame.Open, 2, `{"connection":1}`)
@@ -96,7 +97,7 @@ func TestInputOfARefusedConnectionIsDiscarded(t *testing.T) {
 	r.sendEvent(frame.Datagram, 1, "command")
 	r.sendEvent(frame.Close, 2, "{}")
 	r.sendEvent(frame.ConnectionClose, 1, "{}")
-	r.expectCalls(t, "close end")
+	r.expectCalls(t, "end")
 }
 
 func TestConnectionCloseDoesNotWaitForTCPStreams(t *testing.T) {

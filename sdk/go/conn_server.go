@@ -93,6 +93,8 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 			conn.isOutputStopped = true
 		}
 	}
+	// HandleFreeze may lock a mutex that the handlers need.
+	context.instance.freezesOnlyInPause = true
 	if checks.isEnabled {
 		context.instance.settleWork = t.settleGoroutines
 	}

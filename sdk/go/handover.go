@@ -27,8 +27,9 @@ type move struct {
 	dirtyQueue []uint64
 	dirtyKeys  map[uint64]bool
 	// suspendsQueues starts no further handler, so that a long queue does not delay the snapshot.
-	suspendsQueues bool
-	isForced       bool
+	suspendsQueues      bool
+	isForced            bool
+	hasCalledFreezeHook bool
 }
 
 func (m *move) markDirty(key uint64) {
@@ -140,6 +141,12 @@ func (i *instance) drainService(m *move) error {
 	if m.isForced && len(i.listOldHolds(drainTimeout)) < len(i.holds) {
 		m.suspendsQueues = true
 		i.changed.Broadcast()
+		// A handler may wait for an event that is now withheld.
+		if !i.freezesOnlyInPause && !i.isAborted(m) {
+			if err := i.callFreezeHook(m); err != nil {
+				return err
+			}
+		}
 		i.waitForCurrentHolds(m)
 	}
 	if err := i.checkMovable(m); err != nil || i.isAborted(m) {
@@ -149,12 +156,20 @@ func (i *instance) drainService(m *move) error {
 	return nil
 }
 
+func (i *instance) callFreezeHook(m *move) error {
+	if m.hasCalledFreezeHook {
+		return nil
+	}
+	m.hasCalledFreezeHook = true
+	return callIfSet(i.service.HandleFreeze)
+}
+
 // freezeService first lets Context.Call run while a snapshot function is in Await, since it may be
 // waiting for that goroutine. If one did run, the snapshot is repeated with such calls blocked.
 func (i *instance) freezeService(m *move) error {
 	m.suspendsQueues = true
 	i.changed.Broadcast()
-	if err := callIfSet(i.service.HandleFreeze); err != nil {
+	if err := i.callFreezeHook(m); err != nil {
 		return err
 	}
 	if m.isForced && !i.isAborted(m) {

@@ -104,6 +104,8 @@ type instance struct {
 	restoreError error
 	// settleWork, if set, waits in the pause for work that has no hold.
 	settleWork func(*move) error
+	// freezesOnlyInPause keeps HandleFreeze out of a forced drain.
+	freezesOnlyInPause bool
 	// handleOutputStop, if set, learns that a QUIC client has stopped reading a stream.
 	handleOutputStop func(StreamID)
 }
@@ -175,7 +177,7 @@ func (i *instance) dispatchEvent(event frame.Frame) error {
 	case frame.RestorePart, frame.RemovePart, frame.Sync, frame.Restore:
 		i.runRestoreStep(event)
 	default:
-		if event.Type <= frame.WebSocketPong {
+		if event.Type <= frame.StreamConnection {
 			i.dispatchClientEvent(event)
 		}
 	}

@@ -1,6 +1,8 @@
 package splice
 
 import (
+	"bytes"
+	"encoding/json"
 	"log"
 
 	"splice/internal/frame"
@@ -104,7 +106,8 @@ func (i *instance) acquireQueue(stream StreamID) {
 func (i *instance) interruptHandler(owner *task) {
 	q := owner.queue
 	if !q.key.isTimer {
-		i.endRequest(StreamID(q.key.id))
+		i.recordCommand(frame.Interrupt, q.key.id)
+		i.endConnectionOpen(ConnectionID(q.key.id))
 		i.output.writeFrame(frame.Interrupt, q.key.id)
 	}
 	if q.owner == owner {
@@ -140,21 +143,33 @@ func (i *instance) startSuccessor(q *queue) {
 // exportEvents encodes the events whose handlers must run on the target. It answers each queued Ping
 // instead, which unpauses its stream.
 func (i *instance) exportEvents() []byte {
-	var events, connectionCloses []byte
+	var connectionOpens, events, connectionCloses []byte
 	// No hold exists now, so each unfinished request handler is in WaitRestartable.
 	for _, request := range i.clients.requests {
 		if request.waitContext.Err() == nil {
 			events = frame.Append(events, request.event.Type, request.event.ID, request.event.Payload)
 		}
 	}
+	for stream, payload := range i.clients.refusedOpens {
+		events = frame.Append(events, frame.Open, uint64(stream), markRefused(payload))
+	}
 	for _, q := range i.queues {
+		// The sidecar names the connections of open streams only.
+		if it := q.closingConnection; it != nil && *it != unknownConnection && *it != noConnection {
+			events = frame.Append(events, frame.StreamConnection, q.key.id, frame.EncodeUint64(uint64(*it)))
+		}
 		var remaining []frame.Frame
 		for _, event := range q.events {
-			switch event.Type {
-			case frame.Ping:
+			switch {
+			case event.Type == frame.Ping:
 				i.output.writeFrame(frame.Pong, event.ID)
 				continue
-			case frame.ConnectionClose:
+			case isInput(event.Type) && i.hasFailed(event): // The target would not know to discard it.
+			case event.Type == frame.Open && i.isConnectionClosed(event.ID):
+				events = frame.Append(events, event.Type, event.ID, markRefused(event.Payload))
+			case event.Type == frame.ConnectionOpen:
+				connectionOpens = frame.Append(connectionOpens, event.Type, event.ID, event.Payload)
+			case event.Type == frame.ConnectionClose:
 				connectionCloses = frame.Append(connectionCloses, event.Type, event.ID, event.Payload)
 			default:
 				events = frame.Append(events, event.Type, event.ID, event.Payload)
@@ -163,5 +178,14 @@ func (i *instance) exportEvents() []byte {
 		}
 		q.events = remaining
 	}
-	return append(events, connectionCloses...)
+	return bytes.Join([][]byte{connectionOpens, events, connectionCloses}, nil)
+}
+
+// markRefused tells the target that the service has closed the connection of an Open event.
+func markRefused(payload []byte) []byte {
+	fields := map[string]json.RawMessage{}
+	json.Unmarshal(payload, &fields) // The connection was read from this payload.
+	fields["is_refused"] = json.RawMessage("true")
+	marked, _ := json.Marshal(fields)
+	return marked
 }

@@ -33,8 +33,8 @@ type Service struct {
 	FindMoveBlocker func() string
 	// HandleDrain runs before a move's pause. Clients are still served, so start no long work after it.
 	HandleDrain func() error
-	// HandleFreeze runs when the pause has begun. No client event follows, so end the work that waits
-	// for one.
+	// HandleFreeze runs when the pause begins, or a forced drain withholds events. No client event
+	// follows, so end the work that waits for one.
 	HandleFreeze func() error
 	// HandleAbort runs when a move was aborted, before or after HandleFreeze. The service is active.
 	HandleAbort func() error

@@ -43,6 +43,7 @@ const (
 	HTTPClose
 	WebSocketPing
 	WebSocketPong
+	StreamConnection
 )
 
 // Events of a handover.
