@@ -5,7 +5,9 @@ A request in the same packet as SETTINGS was not checked.
 
 **Cause.** The filter started at the client's SETTINGS, but QUIC does not order streams.
 
-**Fix.** It checks every bidirectional stream of an `h3` connection.
+**Fix.** It checks every bidirectional stream of an `h3` connection. Before SETTINGS, a stream that pauses inside its first
+frame type is passed on, as another protocol needs. A second tester, a model, got a request through that way, so the stream is now
+rejected once the type turns out to start a request.
 
 **Cost.** Another protocol that uses the identifier `h3` has a stream withheld or refused if it starts like a HEADERS or reserved frame, or ends within its first variable-length integer.
 

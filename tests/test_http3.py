@@ -105,3 +105,20 @@ def test_interleaved_heads_of_all_streams_reach_the_service(client: QuicClient) 
     for stream_id in stream_ids:
         client.quic.send_stream_data(stream_id, request[-1:], end_stream=True)
     client.run_until(lambda: all(client.streams[it].data == request for it in stream_ids))
+
+
+def test_early_request_that_is_split_inside_its_first_frame_type_is_rejected(
+    client: QuicClient,
+) -> None:
+    _, section = Encoder().encode(0, [(b":authority", b"bank.test")])
+    request = encode_frame(0x21 + 0x1F * 2**40, b"") + encode_frame(FrameType.HEADERS, section)
+    streams = []
+    for message in (request, b"other protocol"):
+        stream_id = client.open_stream()
+        streams.append(client.streams[stream_id])
+        client.quic.send_stream_data(stream_id, message[:1])
+        client.run_until(lambda: bool(streams[-1].data))
+        client.quic.send_stream_data(stream_id, message[1:], end_stream=True)
+    client.run_until(lambda: streams[0].reset_code is not None or streams[0].is_finished)
+    assert (bytes(streams[0].data), streams[0].reset_code) == (request[:1], 0x10B)
+    client.run_until(lambda: streams[1].data == b"other protocol")

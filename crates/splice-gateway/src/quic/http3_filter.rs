@@ -21,7 +21,7 @@ const HEADERS_FRAME: usize = 1;
 const SETTINGS_FRAME: u8 = 4;
 const MAX_TABLE_CAPACITY_SETTING: usize = 1;
 const H3_NO_ERROR: VarInt = VarInt::from_u32(0x100);
-const H3_REQUEST_REJECTED: VarInt = VarInt::from_u32(0x10b);
+pub(super) const H3_REQUEST_REJECTED: VarInt = VarInt::from_u32(0x10b);
 /// A HEADERS frame with `:status: 421`.
 const MISDIRECTED_RESPONSE: &[u8] = &[1, 4, 0, 0, 0xff, 6];
 /// Limit on the decoder. The heads may always take as much, and more within the budget.
@@ -48,6 +48,8 @@ pub(super) struct Http3Filter {
     /// Checked bytes that the service has not read.
     accepted_heads: BTreeMap<StreamId, Vec<u8>>,
     accepted_ids: VecDeque<StreamId>,
+    /// The start of each stream that was accepted inside its first variable-length integer.
+    partial_types: BTreeMap<StreamId, Vec<u8>>,
     reservation: Reservation,
     max_heads_len: usize,
 }
@@ -77,6 +79,7 @@ impl Http3Filter {
             unchecked_heads: BTreeMap::new(),
             accepted_heads: BTreeMap::new(),
             accepted_ids: VecDeque::new(),
+            partial_types: BTreeMap::new(),
             reservation: resources.buffer_pool.create_reservation(),
             max_heads_len: MAX_HEAD_LEN.max(resources.buffer_pool.limit() / 4),
         }
@@ -138,6 +141,7 @@ impl Http3Filter {
             if is_waiting {
                 // Another protocol's message may be shorter than a frame type.
                 if !self.is_http3 && !head.is_empty() && read_varint(&mut &head[..]).is_none() {
+                    self.partial_types.insert(id, head.clone());
                     break Some(false);
                 }
                 self.unchecked_heads.insert(id, head);
@@ -162,6 +166,23 @@ impl Http3Filter {
         }
         self.reservation.shrink(head.len());
         Some(head)
+    }
+
+    /// Follows a stream's input until its first frame type is complete. Returns false if `data`
+    /// reveals an unchecked request, which must not reach the service.
+    pub(super) fn check_frame_type(&mut self, id: StreamId, data: &[u8]) -> bool {
+        let Some(mut start) = self.partial_types.remove(&id) else { return true };
+        start.extend(data.iter().take(size_of::<u64>()));
+        match read_varint(&mut &start[..]) {
+            Some(kind) => !can_start_request(kind),
+            None => self.partial_types.insert(id, start).is_none(),
+        }
+    }
+
+    /// Forgets a stream whose input has ended.
+    pub(super) fn remove_stream(&mut self, id: StreamId) {
+        self.take_head(id, usize::MAX);
+        self.partial_types.remove(&id);
     }
 
     pub(super) fn has_head(&self, id: StreamId) -> bool {
@@ -199,7 +220,7 @@ impl Http3Filter {
 }
 
 /// Answers with status 421, or else tells the client that it may repeat the request.
-fn refuse_stream(quic: &mut Connection, id: StreamId, is_misdirected: bool) {
+pub(super) fn refuse_stream(quic: &mut Connection, id: StreamId, is_misdirected: bool) {
     quic.stop_stream(id, H3_NO_ERROR);
     let mut stream = quic.send_stream(id);
     let is_answered = is_misdirected
@@ -210,11 +231,15 @@ fn refuse_stream(quic: &mut Connection, id: StreamId, is_misdirected: bool) {
     }
 }
 
+/// Reserved frames may come first (RFC 9114, section 7.2.8).
+fn can_start_request(kind: usize) -> bool {
+    kind == HEADERS_FRAME || kind.checked_sub(0x21).is_some_and(|it| it % 0x1f == 0)
+}
+
 fn parse_head(mut input: &[u8]) -> Head<'_> {
     for _ in 0..=MAX_RESERVED_FRAME_COUNT {
         let Some(kind) = read_varint(&mut input) else { return Head::Incomplete(1) };
-        // Reserved frames may come first (RFC 9114, section 7.2.8).
-        if kind != HEADERS_FRAME && kind.checked_sub(0x21).is_none_or(|it| it % 0x1f != 0) {
+        if !can_start_request(kind) {
             return Head::Other;
         }
         let Some(len) = read_varint(&mut input) else { return Head::Incomplete(1) };

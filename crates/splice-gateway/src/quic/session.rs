@@ -13,7 +13,7 @@ use super::{
     connection::Connection,
     datagram_queue::DatagramQueue,
     frame_scan::InputEnd,
-    http3_filter::Http3Filter,
+    http3_filter::{H3_REQUEST_REJECTED, Http3Filter, refuse_stream},
     session_event::{Event, SessionEnd},
     stream_limits::update_stream_limits,
     webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, WebTransport},
@@ -158,12 +158,23 @@ impl Session {
                 return None;
             }
         }
+        let mut is_refused = false;
         let handle_data = |data: &[u8]| {
+            is_refused |= self.http3.as_mut().is_some_and(|it| !it.check_frame_type(id, data));
             self.http3.iter_mut().for_each(|it| it.observe_bytes(id, data));
             self.flow_control.read_len += data.len();
-            handle_data(data);
+            if !is_refused {
+                handle_data(data);
+            }
         };
-        Some(match self.quic.read_stream(id, limit, handle_data)? {
+        let mut end = self.quic.read_stream(id, limit, handle_data);
+        if is_refused {
+            refuse_stream(&mut self.quic, id, false);
+            end = Some(InputEnd::Reset(H3_REQUEST_REJECTED.into()));
+        }
+        let end = end?;
+        self.http3.iter_mut().for_each(|it| it.remove_stream(id));
+        Some(match end {
             InputEnd::Reset(code) => InputEnd::Reset(self.decode_error(code)),
             end => end,
         })
@@ -221,7 +232,7 @@ impl Session {
 
     /// Sends `STOP_SENDING`, unless the stream's input has already ended.
     pub(super) fn stop_stream(&mut self, id: StreamId, code: u64) {
-        self.http3.iter_mut().for_each(|it| _ = it.take_head(id, usize::MAX));
+        self.http3.iter_mut().for_each(|it| it.remove_stream(id));
         let code = self.encode_error(code);
         self.quic.stop_stream(id, code);
     }
