@@ -56,6 +56,18 @@ def test_blocked_write_does_not_delay_the_activation(cluster: Cluster, program: 
         assert float(client.send_request("after")) < RECOVERY_TIMEOUT_S
 
 
+@pytest.mark.parametrize("setup_duration", ["0s", "1h"])
+def test_busy_workers_of_many_clients_refuse_moves(
+    cluster: Cluster, program: str, setup_duration: str
+) -> None:
+    name = f"workers-{setup_duration}"
+    with run_service(cluster, name, program, "worker", setup_duration) as connect:
+        for _ in range(70):
+            connect().connection.sendall(b"1h\n")
+        result = cluster.run_command("move", name, check=False)
+        assert "`main.serveWithWorker.func1` is unfinished" in result.stderr
+
+
 def test_forced_move_survives_a_handler_that_writes_the_state(
     cluster: Cluster, program: str
 ) -> None:

@@ -32,6 +32,8 @@ type goroutineHistory struct {
 	setupNames map[string]bool
 	// hasNewRareGoroutine describes the last dump.
 	hasNewRareGoroutine bool
+	// sleepingNames has the common functions of the last dump that the pause does not wait for.
+	sleepingNames map[string]bool
 	// neverIdle has the goroutines that the last pause has awaited in vain.
 	neverIdle []goroutines.Goroutine
 }
@@ -47,15 +49,23 @@ func (h *goroutineHistory) recordDrain(dump []goroutines.Goroutine, list gorouti
 
 // listUnsettled returns the goroutines that may soon become idle or end.
 func (h *goroutineHistory) listUnsettled() (unsettled []goroutines.Goroutine) {
-	h.hasNewRareGoroutine = false
-	for _, goroutine := range goroutines.Dump() {
+	h.hasNewRareGoroutine, h.sleepingNames = false, map[string]bool{}
+	dump := goroutines.Dump()
+	for _, goroutine := range dump {
+		if name := goroutine.GetName(); h.setupNames[name] && goroutine.IsIdle() {
+			h.idleNames[name] = true
+		}
+	}
+	for _, goroutine := range dump {
 		name, isOld := goroutine.GetName(), h.oldIDs[goroutine.ID]
 		if !isOld && goroutine.IsStarted() && len(h.started[name]) < minCommonCount {
 			h.hasNewRareGoroutine = true
 		}
 		isSettled := isOld && !h.handlerNames[name] && !h.idleNames[name] && !goroutine.IsRunning()
-		// Such a function is a loop around time.Sleep, or one of its goroutines would have been idle.
-		isSettled = isSettled || len(h.started[name]) >= minCommonCount && !h.idleNames[name] && (isOld || h.setupNames[name])
+		// Such a function is probably a loop around time.Sleep. The target verifies that.
+		if len(h.started[name]) >= minCommonCount && !h.idleNames[name] && h.setupNames[name] {
+			isSettled, h.sleepingNames[name] = true, true
+		}
 		if goroutine.IsIdle() && (isOld || !goroutine.IsStarted() || h.setupNames[name]) {
 			isSettled, h.idleNames[name] = true, true
 		}
@@ -71,7 +81,7 @@ func (h *goroutineHistory) listUnsettled() (unsettled []goroutines.Goroutine) {
 // is enough that each has been idle.
 func (t *connTable[_]) settleGoroutines(m *move) error {
 	i, h := t.context.instance, &t.checks.history
-	h.neverIdle = nil
+	h.neverIdle, h.sleepingNames = nil, nil
 	var startTime time.Time
 	unsettledCounts := map[string]int{}
 	for dumpCount := 1; ; dumpCount++ {
@@ -138,8 +148,13 @@ func (c *Conn[_]) recordSetupGoroutines() {
 	for startTime := time.Now(); isAnyRunning() && time.Since(startTime) < idleTimeout; {
 		time.Sleep(dumpInterval)
 	}
-	started := listGoroutines().started
+	started, dump := listGoroutines().started, goroutines.Dump()
 	c.callService(func() error {
+		for _, goroutine := range dump {
+			if goroutine.IsIdle() {
+				c.table.checks.history.idleNames[goroutine.GetName()] = true
+			}
+		}
 		for name, streams := range started {
 			if len(subtractIDs([]StreamID{c.record.Stream}, streams)) == 0 {
 				c.table.checks.history.setupNames[name] = true
@@ -188,7 +203,9 @@ func (t *connTable[_]) listPendingWork() pendingWork {
 			streams = streams[:count]
 		}
 		if len(streams) > 0 && !c.localNames.HasFunction(name) {
-			work.Goroutines[name] = streams
+			if work.Goroutines[name] = streams; c.history.sleepingNames[name] {
+				work.NeverIdle[name] = streams
+			}
 		}
 	}
 	for _, goroutine := range c.history.neverIdle {

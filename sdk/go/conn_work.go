@@ -104,7 +104,15 @@ func (w pendingWork) findMissingGoroutines(initialCounts map[string]int) (losses
 	if len(w.Goroutines)+len(w.NeverIdle) == 0 {
 		return nil
 	}
-	expectedCounts, actualCounts := map[string]int{}, goroutines.CountStarted()
+	expectedCounts := map[string]int{}
+	actualCounts, busyCounts := goroutines.CountStartedAndBusy()
+	// The slow list is not needed for a function whose goroutines are all busy here too.
+	var idleNames []string
+	for _, name := range listSortedKeys(w.NeverIdle) {
+		if busyCounts[name] < actualCounts[name] || busyCounts[name]-initialCounts[name] < len(w.NeverIdle[name]) {
+			idleNames = append(idleNames, name)
+		}
+	}
 	for name, streams := range w.Goroutines {
 		expectedCounts[name] = len(streams)
 	}
@@ -112,7 +120,7 @@ func (w pendingWork) findMissingGoroutines(initialCounts map[string]int) (losses
 		actualCounts[name] -= initialCounts[name]
 	}
 	missingNames := listMissingFunctions(expectedCounts, actualCounts)
-	if len(missingNames)+len(w.NeverIdle) == 0 {
+	if len(missingNames)+len(idleNames) == 0 {
 		return nil
 	}
 	addLosses := func(names []string, expected, actual streamsByFunction) {
@@ -124,7 +132,7 @@ func (w pendingWork) findMissingGoroutines(initialCounts map[string]int) (losses
 	}
 	actual := listGoroutines()
 	addLosses(missingNames, w.Goroutines, actual.started)
-	addLosses(listSortedKeys(w.NeverIdle), w.NeverIdle, actual.busy)
+	addLosses(idleNames, w.NeverIdle, actual.busy)
 	return losses
 }
 

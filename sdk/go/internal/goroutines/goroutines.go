@@ -88,6 +88,12 @@ func SetStream(stream uint64) {
 
 // CountStarted counts the goroutines that the application has started, by name. It is faster than List.
 func CountStarted() map[string]int {
+	counts, _ := CountStartedAndBusy()
+	return counts
+}
+
+// CountStartedAndBusy also counts those of them that cannot be idle.
+func CountStartedAndBusy() (counts, busyCounts map[string]int) {
 	var records []runtime.StackRecord
 	count, isComplete := runtime.NumGoroutine(), false
 	for !isComplete {
@@ -98,13 +104,15 @@ func CountStarted() map[string]int {
 	for _, record := range records[:count] {
 		recordCounts[record]++
 	}
-	counts := map[string]int{}
+	counts, busyCounts = map[string]int{}, map[string]int{}
 	for record, count := range recordCounts {
 		if stack := resolveStack(record.Stack()); stack.IsStarted() {
-			counts[stack.GetName()] += count
+			if counts[stack.GetName()] += count; !stack.CanBeIdle() {
+				busyCounts[stack.GetName()] += count
+			}
 		}
 	}
-	return counts
+	return counts, busyCounts
 }
 
 func resolveStack(addresses []uintptr) (stack Stack) {

@@ -82,6 +82,24 @@ func serveWithWriter(conn client) {
 	}
 }
 
+// serveWithWorker has a worker that first needs the duration in the second argument.
+func serveWithWorker(conn client) {
+	requests := make(chan string, 16)
+	defer close(requests)
+	go func() {
+		if !conn.IsRecovered {
+			duration, _ := time.ParseDuration(os.Args[2])
+			time.Sleep(duration)
+		}
+		for request := range requests {
+			fmt.Fprintln(conn, countRequest(conn, request))
+		}
+	}()
+	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		requests <- lines.Text()
+	}
+}
+
 func serveWithHeartbeat(conn client) {
 	go func() {
 		for {
@@ -128,7 +146,7 @@ func main() {
 	viewers := make(chan client, 1)
 	handlers := map[string]func(client){
 		"direct": serveDirectly, "reader": serveWithReader, "writer": serveWithWriter,
-		"heartbeat": serveWithHeartbeat, "hub": serveWithHub, "download": serveWithDownload,
+		"heartbeat": serveWithHeartbeat, "hub": serveWithHub, "download": serveWithDownload, "worker": serveWithWorker,
 		"feed": func(conn client) {
 			for lines := bufio.NewScanner(conn); lines.Scan(); {
 				viewers <- conn
