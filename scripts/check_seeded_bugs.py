@@ -128,8 +128,8 @@ BUGS = [
     Bug(
         "treat an outage as a crash",
         "splice-map/src/scheduler/loss.rs",
-        "match timer.is_outage {",
-        "match timer.is_outage && !IS_ENABLED {",
+        "if timer.is_outage {",
+        "if timer.is_outage && !IS_ENABLED {",
         "P7",
     ),
     Bug(

@@ -61,6 +61,8 @@ struct LossTimer {
     late_restart_count: u32,
     /// A process without an agent could replace the holder at the last check.
     has_external_replacement: bool,
+    /// When that process appeared, unless it did before the timer and long after the election.
+    replacement_appeared_at_ms: Option<u64>,
     /// The time up to which the map has the timer's progress.
     recorded_until_ms: u64,
 }
@@ -91,7 +93,9 @@ impl LossDetector {
         let previous_timers = std::mem::take(&mut self.timers);
         let previously_timed_out = std::mem::take(&mut self.timed_out);
         self.observed_silences_ms.clear();
-        let (mut capacity, mut expected_capacity) = (None, None);
+        let (mut capacity, mut expected_capacity, mut is_outage_possible) = (None, None, None);
+        let holder_timeout_ms = observation.config.holder_timeout_ms;
+        let outage_timeout_ms = observation.config.outage_timeout_ms.max(holder_timeout_ms);
         let queried = map.iter_in_transition().filter(|service| {
             service.recovery.query.is_some() && !map.index.unsupervised.contains(&service.id())
         });
@@ -118,18 +122,24 @@ impl LossDetector {
                 && let Some(progress_ms) = timer.take_progress_ms(reported_at_ms)
                 && can_replace_holder(observation, service, &mut expected_capacity)
             {
-                observed_ms = recorded_ms.unwrap_or(0) + progress_ms;
+                // A new leader needs `node_timeout_ms` to recognize an outage.
+                let is_outage = timer.is_outage
+                    || silence.is_none()
+                        && *is_outage_possible
+                            .get_or_insert_with(|| has_many_unheard_holders(observation));
+                let scaled_progress_ms = match is_outage {
+                    true => progress_ms,
+                    false => {
+                        progress_ms.saturating_mul(outage_timeout_ms) / holder_timeout_ms.max(1)
+                    }
+                };
+                observed_ms = recorded_ms.unwrap_or(0).saturating_add(scaled_progress_ms);
                 self.observed_silences_ms.insert(suspect.id(), observed_ms);
             }
             self.timers.insert(key, timer);
-            let timeout_ms = match timer.is_outage {
-                true => {
-                    observation.config.outage_timeout_ms.max(observation.config.holder_timeout_ms)
-                }
-                false => observation.config.holder_timeout_ms,
-            };
+            let timeout_ms = if timer.is_outage { outage_timeout_ms } else { holder_timeout_ms };
             if !timer.is_expired(reported_at_ms, timeout_ms)
-                && observed_ms / INTERRUPTED_TIMEOUT_MULTIPLE < timeout_ms
+                && observed_ms / INTERRUPTED_TIMEOUT_MULTIPLE < outage_timeout_ms
                 && !(silence.is_some() && has_timed_out_at_gateways(observation, service, timer))
             {
                 continue;
@@ -161,9 +171,13 @@ impl LossDetector {
     ) -> LossTimer {
         let Observation { config, now_ms, .. } = observation;
         let has_external_replacement = observation.has_external_replacement(service);
+        let is_leader_new =
+            !observation.has_elapsed(0, config.node_timeout_ms.min(config.holder_timeout_ms));
         let mut timer = timer.copied().unwrap_or_else(|| LossTimer {
             late_restart_count: 0,
             has_external_replacement,
+            replacement_appeared_at_ms: (has_external_replacement && is_leader_new)
+                .then_some(now_ms),
             recorded_until_ms: now_ms,
             created_at_ms: now_ms,
             started_at_ms: now_ms,
@@ -174,8 +188,9 @@ impl LossDetector {
         // A standby or target may be the first process to return from a partition.
         if has_external_replacement && !timer.has_external_replacement {
             (timer.started_at_ms, timer.late_restart_count) = (now_ms, 0);
-            // Its first contact with a new leader is no return.
-            if observation.has_elapsed(0, config.node_timeout_ms.min(config.holder_timeout_ms)) {
+            timer.replacement_appeared_at_ms = Some(now_ms);
+            // Its first contact with a new leader must not discard the sum of earlier timers.
+            if !is_leader_new {
                 timer.node_returned_at_ms = Some(now_ms);
             }
         }
@@ -195,6 +210,16 @@ impl LossDetector {
         }
         timer
     }
+}
+
+/// Returns whether enough holders without agents for an outage have not been heard since the
+/// leader's election or last pause.
+fn has_many_unheard_holders(observation: Observation) -> bool {
+    let Observation { map, config, .. } = observation;
+    let services = map.index.unsupervised.iter().map(|id| &map.services[id]);
+    let holders = services.filter(|it| !it.has_agent()).filter_map(|it| it.get_holder());
+    let unheard_count = holders.filter(|it| !observation.has_heard_since_interruption(it)).count();
+    unheard_count >= config.outage_node_count.get() as usize
 }
 
 /// Returns the decision that records `fault`, unless the map has it.
@@ -295,6 +320,7 @@ fn has_timed_out_at_gateways(
             heard_at_ms.max(timer.node_returned_at_ms),
             config.holder_timeout_ms + HEARTBEAT_VALIDITY_MS,
         )
+        || is_recent(timer.replacement_appeared_at_ms, config.holder_timeout_ms)
         || is_recent(agent_heard_at_ms, total_timeout_ms)
     {
         return false;

@@ -96,7 +96,8 @@ impl Cluster {
 pub struct ObservedSilences {
     /// Of the agents that are not yet marked silent.
     pub(crate) hosts_ms: BTreeMap<String, u64>,
-    /// Counts only the time in which every other condition of a takeover held.
+    /// Counts only the time in which every other condition of a takeover held. The time is scaled
+    /// to `outage_timeout_ms`, because a later leader does not know which timeout applied to it.
     pub(crate) holders_ms: BTreeMap<InstanceId, u64>,
 }
 

@@ -44,6 +44,15 @@ fn create_external_service() -> (Fleet, InstanceId) {
     (fleet, launch.placement.instance_id)
 }
 
+fn add_external_service(fleet: &mut Fleet, name: &str, index: u8) {
+    let spec = build_spec(name, &format!("tcp://0.0.0.0:{index}"));
+    fleet.apply(Command::CreateService(ServiceSpec { command: Vec::new(), ..spec })).unwrap();
+    let (service, token_hash) = (name.to_owned(), [index; 32]);
+    fleet.apply(Command::AddJoinToken { service, token_hash, lifetime_ms: None }).unwrap();
+    let launch = join_with_token(fleet, index, false).unwrap();
+    fleet.report(launch.placement.instance_id, InstanceReport::Ready { pid: 1 });
+}
+
 fn run_with_standby(fleet: &mut Fleet, duration_ms: u64) {
     for _ in 0..duration_ms / TICK_MS {
         fleet.scheduler.record_standby(fleet.get_service("s0").service_id, fleet.now_ms);
@@ -108,12 +117,7 @@ fn two_unreachable_holders_among_many_are_moved() {
     let (mut fleet, holder) = create_external_service();
     let names = ["s0", "s1", "s2", "s3", "s4"];
     for (index, name) in (2..).zip(&names[1..]) {
-        let spec = build_spec(name, &format!("tcp://0.0.0.0:{index}"));
-        fleet.apply(Command::CreateService(ServiceSpec { command: Vec::new(), ..spec })).unwrap();
-        let (service, token_hash) = (name.to_string(), [index; 32]);
-        fleet.apply(Command::AddJoinToken { service, token_hash, lifetime_ms: None }).unwrap();
-        let launch = join_with_token(&mut fleet, index, false).unwrap();
-        fleet.report(launch.placement.instance_id, InstanceReport::Ready { pid: 1 });
+        add_external_service(&mut fleet, name, index);
     }
     fleet.report_reachability("g0", &names[2..], &names[..2]);
     fleet.report_reachability("g1", &names, &[]);
@@ -122,4 +126,48 @@ fn two_unreachable_holders_among_many_are_moved() {
     fleet.report(holder, InstanceReport::RosterApplied { version });
     run_with_standby(&mut fleet, 11_000);
     assert!(join_service(&mut fleet, false).unwrap().is_move_target);
+}
+
+#[test]
+fn elections_do_not_shorten_the_outage_timeout() {
+    for terms_ms in [&[1_000, 9_000, 7_000][..], &[2_000; 9]] {
+        let (mut fleet, _) = create_external_service();
+        add_external_service(&mut fleet, "s1", 2);
+        for &term_ms in terms_ms {
+            run_with_standby(&mut fleet, term_ms);
+            fleet.replace_leader();
+        }
+        assert_eq!(fleet.count_takeovers(), 0, "{terms_ms:?}");
+        for _ in 0..12 {
+            run_with_standby(&mut fleet, 2_000);
+            fleet.replace_leader();
+        }
+        assert_eq!(fleet.count_takeovers(), 1, "{terms_ms:?}");
+    }
+}
+
+#[test]
+fn elections_do_not_extend_the_timeout_of_a_single_holder() {
+    let (mut fleet, _) = create_external_service();
+    for _ in 0..5 {
+        fleet.replace_leader();
+        run_with_standby(&mut fleet, 2_000);
+    }
+    assert_eq!(fleet.count_takeovers(), 1);
+}
+
+#[test]
+fn standby_that_returns_after_an_election_restarts_the_timeout() {
+    let (mut fleet, holder) = create_external_service();
+    for gateway in ["g0", "g1"] {
+        fleet.report_reachability(gateway, &[], &["s0"]);
+        fleet.gateway_loads.get_mut(gateway).unwrap().holder_silences_ms.insert(holder, 10_000);
+    }
+    fleet.tick_for(10_000);
+    fleet.replace_leader();
+    fleet.tick_for(2_000);
+    run_with_standby(&mut fleet, 2_900);
+    assert_eq!(fleet.count_takeovers(), 0);
+    run_with_standby(&mut fleet, 400);
+    assert_eq!(fleet.count_takeovers(), 1);
 }
