@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -75,6 +76,23 @@ def test_replica_delivers_the_output_of_a_finished_holder(cluster: Cluster) -> N
     wait_for_removal(cluster)
 
 
+def test_promoted_replica_reports_a_finish_that_only_it_knows(cluster: Cluster) -> None:
+    with connect_client(cluster, create_expression_service(cluster)) as client:
+        holder, control = wait_for_protection(cluster)["holder"], cluster.get_leader()
+        control.kill()
+        client.send("context.send(stream, 'result'), context.finish_service()")
+        assert list(client) == ["result"]
+    for node in [cluster.get_node(holder["host"]), *cluster.gateways]:
+        node.kill()
+    send_signal([holder["pid"]], signal.SIGKILL)
+    for node in [control, *cluster.gateways]:
+        cluster.restart_node(node)
+    wait_until(
+        lambda: f"finish service {SERVICE}" in cluster.run_command("audit", check=False).stdout,
+        "control to record the finish",
+    )
+
+
 def test_overdue_checkpoint_completes_without_a_quorum(cluster: Cluster) -> None:
     port = create_service(cluster, "ws", command=WORKER_COMMAND)["ws"]
     with connect_client(cluster, port) as client, pause_control(cluster):
@@ -114,5 +132,45 @@ def test_instance_that_reaches_only_control_loses(tmp_path: Path, role: str) -> 
         service = wait_for_protection(lab)
         host = (service["holder"] if role == "holder" else service["replicas"][0])["host"]
         lab.add_partition(f"--from={host}", "--to=gateway,agent")
+        client.verify_request()
+        assert lab.get_holder(SERVICE)["host"] != host
+
+
+def test_holder_that_cannot_send_loses_despite_its_input(tmp_path: Path) -> None:
+    with run_lab(tmp_path) as lab:
+        port = create_service(lab, "tcp")["tcp"]
+        with socket.create_connection((lab.gateways[0].public_ip, port), TIMEOUT_S) as client:
+            client.sendall(b"request\n")
+            assert client.recv(200).startswith(b"1 ")
+            host = wait_for_protection(lab)["holder"]["host"]
+            lab.add_partition(f"--from={host}", "--to=gateway,agent", "--one-way")
+
+            def send_and_get_outcome() -> str | None:
+                client.sendall(b"request\n")
+                service = lab.run_json("service", "get", SERVICE)
+                if service["holder"]["host"] != host:
+                    return "promoted"
+                return "dropped" if service.get("unprotected_reason") else None
+
+            assert wait_until(send_and_get_outcome, "control's decision") == "promoted"
+            assert client.recv(200).startswith(b"2 ")
+
+
+def test_holder_whose_packets_are_rejected_loses(tmp_path: Path) -> None:
+    with run_lab(tmp_path) as lab:
+        client = LedgerClient(lab, create_service(lab, "tcp")["tcp"])
+        host = wait_for_protection(lab)["holder"]["host"]
+        nodes = lab.manifest["nodes"]
+        control_ips = ",".join(node["ip"] for node in nodes if node["role"] == "control")
+        selector = f"oifname private ip daddr != {{ {control_ips} }}"
+        script = f"""table inet isolation {{
+            chain output {{
+                type filter hook output priority 0
+                {selector} meta l4proto tcp reject with tcp reset
+                {selector} reject
+            }}
+        }}"""
+        with lab.enter_namespace(host):
+            subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
         client.verify_request()
         assert lab.get_holder(SERVICE)["host"] != host

@@ -106,10 +106,15 @@ impl<'a> Observation<'a> {
             ReplicaState::InSync if service.replication.is_query_deferred() => {
                 let query = replica.query.as_ref()?;
                 self.has_elapsed(query.asked_at_ms, DEFERRED_QUERY_TIMEOUT_MS).then_some(())?;
-                if query.has_replica_answered && !self.is_holder_reachable_or_busy(service) {
+                if self.is_holder_reachable_or_busy(service) {
+                    let reason = "it did not hear the running holder".to_owned();
+                    ReplicaStep::Abandon { epoch, reason }
+                } else if query.has_replica_answered {
                     ReplicaStep::ExpireQuery { query: query.version }
                 } else {
-                    let reason = "it did not hear the running holder".to_owned();
+                    // The replica answers after its restore, and the holder serves no client meanwhile.
+                    self.has_elapsed(query.asked_at_ms, timeout_ms).then_some(())?;
+                    let reason = format!("it did not restore the service in {timeout_ms} ms");
                     ReplicaStep::Abandon { epoch, reason }
                 }
             }

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{
-    AddressPolicy, AddressState, Directive, Failover, RESTORE_FAILURE_REASON, ReplicaState,
-    is_external_kill,
+    AddressPolicy, AddressState, Directive, Failover, MoveOutcome, RESTORE_FAILURE_REASON,
+    ReplicaState, is_external_kill,
 };
 use splice_proto::{
     id::{Epoch, InstanceId, MapVersion},
@@ -32,6 +32,7 @@ const STABLE_SYNC_MS: u64 = 1_000;
 /// The number of hosts with recent failures that the next replica avoids.
 const MAX_FAILED_HOSTS: usize = 8;
 const FAILOVER_REASON: &str = "the service failed over";
+const FINISH_REASON: &str = "the service has finished";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Replication {
@@ -655,7 +656,32 @@ impl ServiceRecord {
         *self.replication = Replication { failover_count, ..Replication::default() };
     }
 
+    /// Aborts the ungranted moves of a finished service, which its holder would refuse only after
+    /// they have released the replica.
+    fn abort_moves_after_finish(&mut self, cluster: &mut Cluster) {
+        let active = self.get_active_move().filter(|_| self.route.pending.is_none());
+        if let Some(target) = active.and_then(MoveRecord::target) {
+            if self.evacuations.is_empty()
+                && let Some(replica) = &mut self.replication.replica
+            {
+                replica.query.take_if(|query| query.is_for_release());
+            }
+            self.abandon_attempt(target.epoch, FINISH_REASON.to_owned(), cluster);
+        }
+        for move_id in self.list_queued_moves(|_| true) {
+            self.finish_move(
+                move_id,
+                MoveOutcome::Aborted,
+                Some(FINISH_REASON.to_owned()),
+                cluster,
+            );
+        }
+    }
+
     pub(super) fn advance_replication(&mut self, cluster: &mut Cluster) {
+        if self.recovery.is_finished && self.is_finish_replicated() && cluster.is_version_4() {
+            self.abort_moves_after_finish(cluster);
+        }
         self.drop_incompatible_replica(cluster);
         if !self.is_replicated() && !self.is_finish_replicated() {
             self.drop_replica();

@@ -842,3 +842,43 @@ fn deferred_query_promotes_only_if_the_holder_is_unheard_and_not_busy() {
         assert_eq!(fleet.get_instance_view(holder_id).replica_query, None);
     }
 }
+
+#[test]
+fn deferred_query_waits_for_a_slow_restore_until_a_gateway_hears_the_holder() {
+    for is_heard in [false, true] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+        let query = fleet.get_instance_view(holder_id).replica_query.unwrap();
+        fleet.report(holder_id, InstanceReport::ReplicaQueryDeferred { query, is_isolated: true });
+        fleet.tick_for(40_000);
+        assert_eq!(fleet.get_instance_view(holder_id).replica_query, Some(query));
+        match is_heard {
+            true => fleet.report_reachability("g0", &["s0"], &[]),
+            false => answer_query(&mut fleet, replica.instance_id),
+        }
+        fleet.tick_for(200);
+        assert_eq!(fleet.get_holder("s0").instance_id == holder_id, is_heard);
+        assert_eq!(fleet.get_instance_view(holder_id).replica_query, None);
+    }
+}
+
+#[test]
+fn move_of_a_finished_service_keeps_its_replica() {
+    for is_admitted in [false, true] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        fleet.report(holder_id, InstanceReport::MoveProtection { can_checkpoint: false });
+        if is_admitted {
+            fleet.request_move(build_move("s0"));
+            fleet.tick();
+        }
+        fleet.report(holder_id, InstanceReport::Finished);
+        if !is_admitted {
+            fleet.request_move(build_move("s0"));
+        }
+        fleet.run_for(5_000);
+        assert_eq!(get_pair(&fleet, "s0"), (holder_id, replica));
+        assert_eq!(fleet.get_status().moves, []);
+    }
+}

@@ -76,6 +76,9 @@ pub trait Socket {
 
     fn is_writable(&self) -> bool;
 
+    /// Returns whether the peer's host has acknowledged every byte that [`Self::write`] has accepted.
+    fn is_output_acknowledged(&self) -> bool;
+
     /// Returns about `limit_bytes` of input at most, and none if it would block. The end of the
     /// stream is an error.
     fn read<'a>(

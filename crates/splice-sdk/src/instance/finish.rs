@@ -33,13 +33,14 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether no failover can return to a state before the finish.
     fn is_finish_final(&self) -> bool {
         let replicator = self.replication.replicator.as_ref();
-        !self.is_gated()
+        !self.is_gated() && !self.is_replica()
             || self.finish.is_recorded_on_host
             || replicator.is_some_and(|it| it.is_finish_acknowledged())
     }
 
     pub(super) fn get_finish_deadline(&self) -> Option<Instant> {
-        let finish = self.context.finish.as_ref().filter(|_| self.tasks.is_some())?;
+        let is_running = self.tasks.is_some() && !self.is_replica();
+        let finish = self.context.finish.as_ref().filter(|_| is_running)?;
         Some(if self.is_finish_unrecorded() { self.context.now } else { finish.deadline })
     }
 
@@ -53,6 +54,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && let Some(finish) = &mut self.context.finish
         {
             finish.deadline = self.context.now + self.context.options.finish_timeout;
+        }
+        // A replica restores before its promotion, and control ignores its reports until then.
+        if self.is_replica() {
+            return;
         }
         if is_final && !mem::replace(&mut self.finish.is_recorded_on_host, true) {
             driver.record_finish();

@@ -214,6 +214,12 @@ impl<K: Socket> Links<K> {
         }
     }
 
+    /// Returns whether the gateway's host has acknowledged all output of `link` that may be sent.
+    pub(super) fn is_output_acknowledged(&self, link: LinkId) -> bool {
+        let socket = self.socket_keys.get(&link).and_then(|key| self.sockets.get(key));
+        socket.is_some_and(|it| it.blocked_output.is_empty() && it.stream.is_output_acknowledged())
+    }
+
     /// Marks the socket dirty.
     fn find_socket(&mut self, link: LinkId) -> Option<&mut LinkSocket<K>> {
         self.sockets.get_mut(self.socket_keys.get(&link)?)

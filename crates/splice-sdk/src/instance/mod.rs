@@ -115,6 +115,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn accept_link(&mut self, gateway_name: String, socket: K) -> LinkId {
         let link = self.context.holder.accept_link(gateway_name.clone());
         self.links.insert(link, gateway_name, socket);
+        self.query_responder.handle_new_link(link);
         link
     }
 
@@ -172,7 +173,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.read_acknowledgements(driver);
         self.read_relayed_drops(driver);
         self.advance_replica(driver);
-        self.check_gateway_input(driver);
         self.apply_actions(driver);
         if !self.is_paused() {
             with_event_handler!(self, |service| self.links.read_input(

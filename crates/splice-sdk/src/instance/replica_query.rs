@@ -2,12 +2,16 @@
 //!
 //! An acknowledgement shows that the instance reaches control. If both send one, only the path
 //! between them is late, and control keeps both: a rebuild would add traffic to that path. An answer
-//! asks control to keep this instance alone. See `journal/replica-congestion.md`.
+//! asks control to keep this instance alone, so a holder answers only once it has shown that it
+//! reaches a gateway. See `journal/replica-congestion.md`.
 
 use std::time::{Duration, Instant};
 
 use splice_api::InstanceReport;
-use splice_proto::{frame::LinkMessage, id::MapVersion};
+use splice_proto::{
+    frame::LinkMessage,
+    id::{LinkId, MapVersion},
+};
 
 use super::{Driver, Instance, Socket};
 use crate::Service;
@@ -20,8 +24,11 @@ const PERSISTENT_SILENCE: Duration = Duration::from_millis(750);
 /// A replica that still hears its holder answers this much later, because an answer ends its
 /// replication. Control waits longer than this for the holder anyway.
 const UNREQUESTED_ANSWER_DELAY: Duration = Duration::from_millis(500);
-/// A holder is isolated if no gateway has sent anything for this time after its ping.
+/// A holder is isolated if no gateway has acknowledged its ping in this time, at the minimum timeout.
+/// A live replica has asked for its promotion by then.
 const GATEWAY_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How often a holder checks for that acknowledgement, which causes no readiness event.
+const PING_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct QueryResponder {
@@ -31,16 +38,28 @@ pub(super) struct QueryResponder {
     answer_time: Option<Instant>,
     /// The time of the first query since this instance has reported its peer as lost.
     first_query_time: Option<Instant>,
-    /// When a query made the holder ping its gateways, until one of them sends anything.
-    ping_time: Option<Instant>,
-    /// The query that the holder answers once it hears a gateway.
-    deferred_query: Option<MapVersion>,
+    /// Set while the holder's answer to `query` needs a gateway's acknowledgement.
+    ping: Option<GatewayPing>,
     pub(super) can_defer: bool,
+}
+
+/// Input proves nothing: it may be old or an error, or arrive over a path that is cut in one direction.
+struct GatewayPing {
+    /// The links on which the holder has sent a ping or a handshake since the query.
+    links: Vec<LinkId>,
+    /// When to report that the holder is isolated. `None` once that is done.
+    deadline: Option<Instant>,
 }
 
 impl QueryResponder {
     pub(super) fn is_query_open(&self) -> bool {
         self.query.is_some()
+    }
+
+    pub(super) fn handle_new_link(&mut self, link: LinkId) {
+        if let Some(ping) = &mut self.ping {
+            ping.links.push(link);
+        }
     }
 }
 
@@ -51,13 +70,14 @@ impl<S: Service, K: Socket> Instance<S, K> {
         query: Option<MapVersion>,
         driver: &mut impl Driver,
     ) -> bool {
-        let (now, delay) = (self.context.now, MIN_ANSWER_DELAY + self.get_timeout_extension() / 6);
+        let (now, extension) = (self.context.now, self.get_timeout_extension());
+        let delay = MIN_ANSWER_DELAY + extension / 6;
         let (is_replica, has_failed) = (self.is_replica(), self.has_replica_connection_failed());
         let responder = &mut self.query_responder;
         if std::mem::replace(&mut responder.query, query) == query {
             return false;
         }
-        responder.answer_time = None;
+        (responder.answer_time, responder.ping) = (None, None);
         let Some(query) = query else { return false };
         let is_persistent =
             *responder.first_query_time.get_or_insert(now) + PERSISTENT_SILENCE <= now;
@@ -70,22 +90,15 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 now + delay
             }
         });
-        if !is_replica && responder.can_defer {
-            responder.ping_time.get_or_insert(now);
+        // A holder that gives up a replica which still answers it is not isolated.
+        let is_drop_voluntary = has_failed && self.replication.replicator.is_some();
+        if !is_replica && responder.can_defer && !is_drop_voluntary {
             let links = self.context.holder.extend_link_timeouts();
             self.links.send_ungated(&links, LinkMessage::Ping);
+            let deadline = Some(now + GATEWAY_ANSWER_TIMEOUT + extension);
+            responder.ping = Some(GatewayPing { links, deadline });
         }
         true
-    }
-
-    /// Call it before the links are read.
-    pub(super) fn check_gateway_input(&mut self, driver: &mut impl Driver) {
-        let responder = &mut self.query_responder;
-        if responder.ping_time.take_if(|_| self.links.has_input()).is_some()
-            && let Some(query) = responder.deferred_query.take()
-        {
-            driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
-        }
     }
 
     /// Returns `None` during a restore, which the service's own input advances.
@@ -119,14 +132,20 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && let Some(query) = self.query_responder.query
         {
             let (responder, now) = (&mut self.query_responder, self.context.now);
-            let is_isolated =
-                responder.ping_time.is_some_and(|it| it + GATEWAY_ANSWER_TIMEOUT <= now);
-            (responder.answer_time, responder.deferred_query) =
-                (None, is_isolated.then_some(query));
-            driver.queue_report(match is_isolated {
-                true => InstanceReport::ReplicaQueryDeferred { query, is_isolated },
-                false => InstanceReport::ReplicaQueryAnswered { query },
-            });
+            if let Some(ping) = &mut responder.ping
+                && !ping.links.iter().any(|&link| self.links.is_output_acknowledged(link))
+            {
+                responder.answer_time = Some(now + PING_POLL_INTERVAL);
+                if ping.deadline.take_if(|deadline| *deadline <= now).is_some() {
+                    driver.queue_report(InstanceReport::ReplicaQueryDeferred {
+                        query,
+                        is_isolated: true,
+                    });
+                }
+            } else {
+                (responder.answer_time, responder.ping) = (None, None);
+                driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
+            }
         }
     }
 }

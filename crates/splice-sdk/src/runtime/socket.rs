@@ -31,6 +31,10 @@ impl Socket for TlsSocket {
         self.is_established && self.stream.is_writable()
     }
 
+    fn is_output_acknowledged(&self) -> bool {
+        self.is_established && self.stream.get_unacknowledged_len().is_ok_and(|len| len == 0)
+    }
+
     fn read<'a>(&mut self, buffer: &'a mut ReadBuffer, limit_bytes: usize) -> io::Result<&'a [u8]> {
         if !self.advance_handshake()? {
             return Ok(&[]);

@@ -37,6 +37,10 @@ impl Socket for RecordingSocket {
         false
     }
 
+    fn is_output_acknowledged(&self) -> bool {
+        true
+    }
+
     fn is_writable(&self) -> bool {
         true
     }

@@ -115,13 +115,15 @@ pub(super) struct InstanceSocket {
     socket: Socket,
     is_open: bool,
     is_cut_off: bool,
+    is_input_cut: bool,
 }
 
 impl InstanceSocket {
     pub fn poll_network(&mut self, health: &Health, environment: &mut Environment) {
         let is_cut = |direction| health.is_data_cut(direction, environment.now_ms);
         self.is_cut_off = is_cut(Direction::Outbound);
-        if self.is_open && !is_cut(Direction::Inbound) {
+        self.is_input_cut = is_cut(Direction::Inbound);
+        if self.is_open && !self.is_input_cut {
             self.is_open = self.socket.receive_bytes(environment) && !health.should_break_links;
         }
     }
@@ -129,7 +131,7 @@ impl InstanceSocket {
 
 impl From<Socket> for InstanceSocket {
     fn from(socket: Socket) -> Self {
-        Self { socket, is_open: true, is_cut_off: false }
+        Self { socket, is_open: true, is_cut_off: false, is_input_cut: false }
     }
 }
 
@@ -142,6 +144,10 @@ impl instance::Socket for InstanceSocket {
 
     fn is_writable(&self) -> bool {
         !self.is_cut_off
+    }
+
+    fn is_output_acknowledged(&self) -> bool {
+        self.is_open && !self.is_cut_off && !self.is_input_cut
     }
 
     fn read<'a>(&mut self, buffer: &'a mut Vec<u8>, _: usize) -> io::Result<&'a [u8]> {

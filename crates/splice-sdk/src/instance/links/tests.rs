@@ -26,6 +26,10 @@ impl Socket for OutputSocket {
         false
     }
 
+    fn is_output_acknowledged(&self) -> bool {
+        true
+    }
+
     fn is_writable(&self) -> bool {
         !self.is_full
     }
