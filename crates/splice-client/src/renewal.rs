@@ -26,9 +26,14 @@ impl ControlClient {
     /// An instance also takes its roots from the cluster. It never returns.
     pub async fn renew_certificate_periodically(self, credentials: Credentials) {
         let mut announcements = self.announcement.subscribe();
+        announcements.mark_changed();
         loop {
-            let announcement = announcements.borrow_and_update().clone();
-            if let Some(announcement) = &announcement
+            let (is_new, announcement) = {
+                let latest = announcements.borrow_and_update();
+                (latest.has_changed(), latest.clone())
+            };
+            // An old announcement would remove the roots that the instance's file has added since.
+            if let Some(announcement) = announcement.as_ref().filter(|_| is_new)
                 && credentials.identity().role() == Role::Instance
                 && let Err(error) = credentials.replace_roots(&announcement.ca_pem)
             {
@@ -53,8 +58,10 @@ impl ControlClient {
                     Err(error) => tracing::warn!(%error, "cannot renew the certificate"),
                 }
             }
-            if !has_old_issuer() {
-                let _ = timeout(draw_check_interval(&credentials), announcements.changed()).await;
+            if !has_old_issuer()
+                && timeout(draw_check_interval(&credentials), announcements.changed()).await.is_ok()
+            {
+                announcements.mark_changed();
             }
         }
     }
@@ -67,4 +74,38 @@ fn draw_check_interval(credentials: &Credentials) -> Duration {
     (lifetime / 20)
         .clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)
         .mul_f64(rand::random_range(0.5..1.5))
+}
+
+#[cfg(test)]
+mod tests {
+    use splice_api::Announcement;
+    use splice_identity::{Authority, DEFAULT_LIFETIME};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_new_announcement_removes_a_root() {
+        let [old, new] = ["old", "new"].map(|name| Authority::create_root(name).unwrap());
+        let identity = format!("splice://instance/{0}/{0}", "1".repeat(32)).parse().unwrap();
+        let pem = old.issue_certificate(&identity, &[], DEFAULT_LIFETIME).unwrap();
+        let (old_pem, chain_pem) = (old.certificate_pem(), &pem.certificate_chain_pem);
+        let credentials = Credentials::from_pem(old_pem, chain_pem, &pem.private_key_pem).unwrap();
+        let client = ControlClient::new(Vec::new(), &credentials);
+        let announcement = Some(Announcement {
+            member_addresses: Vec::new(),
+            ca_pem: old_pem.to_owned(),
+            issuer_id: credentials.get_issuer_id(),
+        });
+        client.announcement.send_replace(announcement.clone());
+        tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
+        sleep(MIN_CHECK_INTERVAL).await;
+
+        let both_pem = format!("{old_pem}\n{}", new.certificate_pem());
+        credentials.replace_roots(&both_pem).unwrap();
+        sleep(2 * MAX_CHECK_INTERVAL).await;
+        assert_eq!(credentials.get_ca_pem(), both_pem);
+        client.announcement.send_replace(announcement);
+        sleep(MIN_CHECK_INTERVAL).await;
+        assert_eq!(credentials.get_ca_pem(), old_pem);
+    }
 }
