@@ -18,6 +18,7 @@ use crate::{
     Config, Peer,
     certificates::Certificates,
     clock::get_unix_time_ms,
+    old_disk::remove_planned_members,
     raft::{Entry, LogId, MemberId, Vote, encode_proposal, generate_member_id},
     record::decode_versioned_record,
     storage::{Change, Database, MarkFile, SnapshotFile},
@@ -95,6 +96,7 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
                 Command::Restore { backup },
             );
             let database = Database::create(directory, member_id, &changes)?;
+            remove_planned_members(directory)?;
             // A key that is issued after this command must state a later second than the restore.
             thread::sleep(Duration::from_millis(1_000 - get_unix_time_ms() % 1_000));
             database

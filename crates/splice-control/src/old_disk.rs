@@ -20,6 +20,15 @@ pub fn record_planned_members(data_directory: &Path, peers: &[Peer]) -> anyhow::
     Ok(write_private_file(&data_directory.join(PLANNED_MEMBERS_FILE), serde_json::to_vec(peers)?)?)
 }
 
+/// Lets a new cluster in `data_directory` start without the peers of the previous one.
+pub(crate) fn remove_planned_members(data_directory: &Path) -> anyhow::Result<()> {
+    match data_directory.join(PLANNED_MEMBERS_FILE).exists() {
+        // The write is durable, unlike a removal of the file.
+        true => record_planned_members(data_directory, &[]),
+        false => Ok(()),
+    }
+}
+
 /// Returns the recorded peers, unless the node at `position` has taken part in an election.
 pub(crate) fn list_planned_members(data_directory: &Path, position: &Position) -> Vec<Peer> {
     let is_unused = position.vote.is_some_and(|vote| vote.leader_id.term == 0);

@@ -261,3 +261,18 @@ async fn disk_from_before_the_cluster_grew_leaves_no_second_cluster() {
         assert_services_everywhere(&cluster, &["kept"]).await;
     }
 }
+
+#[tokio::test]
+async fn forced_new_cluster_waits_for_no_planned_member_after_a_reboot() {
+    let mut cluster = Cluster::start(1).await;
+    create_service(&cluster.operator, "kept").await.unwrap();
+    add_two_members(&mut cluster).await;
+    cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    let peers: Vec<_> = cluster.nodes.iter().map(|node| node.peer.clone()).collect();
+    let founder = &mut cluster.nodes[0];
+    splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
+    recover_node(&founder.config, Recovery::ForceNewCluster { backup_file: None }).unwrap();
+    founder.kill_and_remove_mark();
+    founder.start();
+    assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
+}
