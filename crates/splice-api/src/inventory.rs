@@ -3,7 +3,7 @@
 //! After a restore, their watches fail with `ErrorCode::Conflict` until control has adopted the
 //! holders that these documents name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use splice_proto::{
@@ -27,6 +27,19 @@ pub struct ClusterSummary {
     pub gateways: BTreeMap<String, Vec<String>>,
     pub cordoned_hosts: Vec<String>,
     pub policy: Option<ReshufflePolicy>,
+    pub safeguards: ClusterSafeguards,
+}
+
+/// What the cluster remembers in order to refuse or withhold an action.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ClusterSafeguards {
+    pub policy_halt_reason: Option<String>,
+    pub is_rebalancing_halted: bool,
+    pub failed_program_digests: BTreeSet<u64>,
+    pub irreversible_deployments: BTreeSet<MapVersion>,
+    pub expired_gateways: BTreeSet<String>,
+    pub drained_expired_gateways: BTreeSet<String>,
 }
 
 /// The settings of a service that gateways keep for a restore. They hold no secret.
@@ -42,6 +55,17 @@ pub struct ServiceSummary {
     pub is_latest_failed: bool,
     /// During a trial, the revision with which the service would restart.
     pub fallback_revision_index: Option<u32>,
+    /// The deployment that an undo would reverse.
+    pub deployment: Option<DeploymentSummary>,
+}
+
+/// A change of a service's revision.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct DeploymentSummary {
+    pub version: MapVersion,
+    pub previous_revision_index: u32,
+    pub revision_index: u32,
 }
 
 /// The last view that a gateway applied. It is empty if the process has had none.

@@ -197,7 +197,7 @@ impl RouteMap {
     fn get_settings_version(&self) -> MapVersion {
         let cluster = &self.cluster;
         (cluster.groups.values().map(|group| group.settings_version))
-            .chain([cluster.policy.version, cluster.cordon_version])
+            .chain([cluster.policy.version, cluster.cordon_version, cluster.safeguard_version])
             .fold(cluster.keys.revocation_version, Ord::max)
     }
 
@@ -215,6 +215,7 @@ impl RouteMap {
                 .collect(),
             cordoned_hosts: cordoned_hosts.map(|(name, _)| name.clone()).collect(),
             policy: cluster.policy.policy.clone(),
+            safeguards: cluster.copy_safeguards(),
         }
     }
 

@@ -81,6 +81,10 @@ impl RouteMap {
         let Ok(group) = self.get_gateway_group(&name).map(str::to_owned) else { return };
         let adoption = self.cluster.adoption.as_ref().filter(|_| self.cluster.is_version_4());
         if adoption.is_some_and(|it| it.quic_secret == inventory.quic_secret) {
+            self.cluster
+                .adoption
+                .iter_mut()
+                .for_each(|it| it.listed_groups.extend([group.clone()]));
             self.merge_gateway_inventory(&name, &inventory);
         }
         let Some(adoption) = &mut self.cluster.adoption else { return };
@@ -154,12 +158,18 @@ impl RouteMap {
             .collect();
         if is_version_4 {
             self.adopt_settings(&mut adoption);
-            // The restore's own takeover would count as a failure of the backup's trial.
             for service in services.values_mut() {
                 let is_live = (service.route.holder.map(|it| it.instance_id)).is_some_and(|id| {
                     adoption.answers.contains_key(&id) && !adoption.has_ended(id)
                 });
-                service.trial.take_if(|_| !is_live);
+                // The lost cluster would have sent the end of the trial to the gateways.
+                let group = service.spec.group_name();
+                let is_current = adoption.listed_groups.contains(group)
+                    && !adoption.views.contains_key(group)
+                    && routes.get(&service.id()) == Some(&service.route);
+                if !is_live && !is_current {
+                    service.mark_trial_unverified();
+                }
             }
         }
         // These go first, so that a live service keeps a name or URL that a deleted one had.

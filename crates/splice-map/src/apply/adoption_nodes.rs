@@ -83,14 +83,18 @@ impl RouteMap {
         }
     }
 
-    /// Applies the drains, cordons and policy of the views that are later than the backup.
+    /// Applies the drains, cordons, safeguards and policy of the views that are later than the backup.
     pub(super) fn adopt_settings(&mut self, adoption: &mut Adoption) {
         let cluster = &mut self.cluster;
+        let drained_names =
+            adoption.get_summary().map(|it| &it.safeguards.drained_expired_gateways);
         for (name, group) in &mut cluster.groups {
             let Some(view) = adoption.views.get(name) else { continue };
             for peer in group.gateways.iter_mut().map(|gateway| &mut gateway.peer) {
                 let live = view.peer_records.iter().find(|live| live.name == peer.name);
-                peer.is_draining = live.map_or(peer.is_draining, |live| live.is_draining);
+                let was_drained = drained_names.map(|names| names.contains(&peer.name));
+                peer.is_draining =
+                    live.map(|live| live.is_draining).or(was_drained).unwrap_or(peer.is_draining);
                 peer.close_over_ms = live.and_then(|live| live.close_over_ms);
             }
         }
@@ -101,8 +105,10 @@ impl RouteMap {
         for (name, host) in &mut cluster.hosts {
             host.is_cordoned = summary.cordoned_hosts.contains(name);
         }
-        if !adoption.is_forced && summary.policy != adoption.policy.policy {
-            (adoption.policy.policy, adoption.policy.halt_reason) = (summary.policy.clone(), None);
+        cluster.replace_safeguards(summary.safeguards.clone());
+        if !adoption.is_forced || summary.policy == adoption.policy.policy {
+            (adoption.policy.policy, adoption.policy.halt_reason) =
+                (summary.policy.clone(), summary.safeguards.policy_halt_reason.clone());
         }
     }
 

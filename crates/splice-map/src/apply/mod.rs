@@ -99,6 +99,7 @@ impl RouteMap {
         cluster.quic_secret.get_or_insert_with(|| LinkSecret(cluster.random.draw_id()));
 
         let action = audit::describe_command(&command);
+        let safeguards = self.cluster.copy_safeguards();
         let reply = self.execute_command(command);
         if let Err(_) | Ok(Reply::Plan(OperationPlan { operation_id: None, .. })) = reply {
             self.cluster.version = previous_version;
@@ -106,6 +107,9 @@ impl RouteMap {
             self.cluster.record_audit(&actor, action);
         }
         self.stop_halted_operations();
+        if self.cluster.is_version_4() && self.cluster.copy_safeguards() != safeguards {
+            self.cluster.safeguard_version = self.version();
+        }
         reply
     }
 

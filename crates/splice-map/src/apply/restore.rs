@@ -105,8 +105,7 @@ impl RouteMap {
                 // Without the gateways' inventories, a deposed holder could pass for the current one.
                 let may_be_holder = is_other_cluster && service.spec.replicas == 0;
                 service.instances.retain(|_| may_be_holder);
-                // The restore's own takeover would count as a failure of the trial.
-                service.trial = None;
+                service.mark_trial_unverified();
                 if is_other_cluster
                     && !may_be_holder
                     && !self.services.contains_key(&service.id())
@@ -230,12 +229,18 @@ impl RouteMap {
             self.cluster.quic_secret = backup.quic_secret;
         }
         let is_version_4 = self.cluster.is_version_4();
-        if is_version_4 {
-            self.cluster.failed_programs.extend(backup.failed_programs);
-            self.cluster.is_rebalancing_halted |= backup.is_rebalancing_halted;
-        }
         // Nodes may register with an empty cluster before its restore.
         let restores_settings = is_version_4 && self.services.is_empty();
+        if is_version_4 {
+            self.cluster.merge_safeguards(backup.copy_safeguards());
+            for &service_id in &backup.history.finished_service_ids {
+                self.cluster.history.push_finished_service(service_id);
+            }
+        }
+        let gateways = self.cluster.groups.values_mut().flat_map(|group| &mut group.gateways);
+        for peer in gateways.filter(|_| restores_settings).map(|gateway| &mut gateway.peer) {
+            peer.is_draining |= backup.drained_expired_gateways.contains(&peer.name);
+        }
         for (name, host) in backup.hosts {
             if !self.cluster.hosts.contains_key(&name) {
                 // The machine may have rebooted since the backup.

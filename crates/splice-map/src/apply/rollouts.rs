@@ -175,8 +175,8 @@ impl RouteMap {
                 "operation {id} deploys a replaced program, which no undo can bring back: cancel it"
             ),
             (_, Some(&latest)) if latest > version => {
-                "the latest deployment replaced a program, or \
-                 its services were deleted: select the services to undo an earlier one"
+                "the latest deployment replaced a program, its services were deleted, or a restored \
+                 backup lacks its revisions: select the services to undo an earlier one"
                     .to_owned()
             }
             _ => return Ok(()),

@@ -11,7 +11,7 @@ use super::{check_range, check_version, listen::is_literal_conflict};
 use crate::{
     FormatVersion, Reply, RouteMap, Stored,
     query::describe_service,
-    service::{Deployment, MoveGoal, MoveSchedule, Revision, ServiceRecord},
+    service::{MoveGoal, MoveSchedule, RESTART_REASON, Revision, ServiceRecord},
 };
 
 const MAX_LISTEN_URLS: usize = 64;
@@ -112,7 +112,7 @@ impl RouteMap {
     ) -> Result<Reply, ApiError> {
         let service_id = self.find_service(name)?.id();
         self.update_service(service_id, |service, cluster| {
-            let reason = "restarted by an operator";
+            let reason = RESTART_REASON;
             // The replica of a canary runs the untried build too.
             if !options.discard_state
                 && !service.recovery.is_finished
@@ -146,9 +146,7 @@ impl RouteMap {
             {
                 revisions.running.revision_index = revision_index;
                 if cluster.is_version_3() {
-                    let deployment =
-                        Deployment { version: cluster.version, previous, revision_index };
-                    revisions.record_deployment(deployment, cluster);
+                    service.record_restart_deployment(previous, cluster);
                     // An earlier operation is not to blame for this revision.
                     service.trial = None;
                     service.skip_superseded_moves(cluster);

@@ -84,15 +84,10 @@ impl RouteMap {
         let build = Build { program_digest, ..instance.build };
         let attempt = (service.get_active_move().filter(|_| !service.is_any_replica(instance_id)))
             .map(|record| (record.id(), self.choose_withdrawal(service, record, build)));
-        let replacing_move = service.get_active_move().filter(|record| {
-            matches!(record.goal, MoveGoal::ReplaceProgram | MoveGoal::UseLatest)
-                && matches!(attempt, Some((_, None | Some(Withdrawal::AwaitBatch))))
-                && matches!(
-                    service.list_trial_subjects(record, build)[..],
-                    [TrialSubject::Program { .. }, ..]
-                )
-        });
-        let deployment = replacing_move.map(|it| it.status.operation_id.unwrap_or(self.version()));
+        let will_start = !service.is_any_replica(instance_id)
+            && matches!(attempt, None | Some((_, None | Some(Withdrawal::AwaitBatch))));
+        let deployment =
+            service.find_program_deployment(build, &self.cluster).filter(|_| will_start);
         self.update_service(service.id(), |service, cluster| {
             cluster.record_irreversible_deployment(deployment);
             service.get_instance_mut(instance_id)?.build = build;

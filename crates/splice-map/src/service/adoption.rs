@@ -1,12 +1,15 @@
 //! Brings a record from a backup up to a route that the lost control cluster committed later.
 
 use splice_api::{
-    AddressState, AssignedAddress, Directive, InventoryInstance, InventoryService, MoveMode,
-    MoveRequest, ReplicaState, ServiceSummary,
+    AddressState, AssignedAddress, DeploymentSummary, Directive, InventoryInstance,
+    InventoryService, MoveMode, MoveRequest, ReplicaState, ServiceSummary,
 };
 use splice_proto::route::{Grant, Placement, Route};
 
-use super::{Build, InstanceRecord, MoveSchedule, Revision, ServiceRecord, replica::ReplicaRecord};
+use super::{
+    Build, Deployment, InstanceRecord, MoveSchedule, Revision, ServiceRecord,
+    replica::ReplicaRecord,
+};
 use crate::state::{Adoption, Cluster};
 
 /// The label of an instance without an agent that joined after the backup.
@@ -30,6 +33,8 @@ impl From<&InventoryInstance> for Revision {
 impl ServiceRecord {
     pub fn build_summary(&self) -> ServiceSummary {
         let (revisions, replication) = (&self.revisions, &self.replication);
+        let deployment =
+            self.get_unfinished_deployment().or_else(|| revisions.find_reversible_deployment(None));
         ServiceSummary {
             has_agent: self.has_agent(),
             replica_count: self.spec.replicas,
@@ -38,6 +43,11 @@ impl ServiceRecord {
             latest_revision_index: revisions.latest_index,
             is_latest_failed: revisions.is_latest_failed,
             fallback_revision_index: self.get_open_trial().map(|it| it.previous.revision_index),
+            deployment: deployment.map(|it| DeploymentSummary {
+                version: it.version,
+                previous_revision_index: it.previous.revision_index,
+                revision_index: it.revision_index,
+            }),
         }
     }
 
@@ -71,6 +81,9 @@ impl ServiceRecord {
             }),
             None => backup_fallback.filter(|_| self.route.holder == route.holder),
         };
+        let backup_build = Some(self.revisions.running).filter(|_| is_from_backup);
+        // The summary replaces the backup's trial, and tells whether that was still open.
+        self.trial.take_if(|_| summary.is_some());
         let mut known_ids: Vec<_> = self.instances.iter().map(InstanceRecord::id).collect();
         if let Some(index) = running_index {
             self.revisions.running.revision_index = index;
@@ -89,6 +102,18 @@ impl ServiceRecord {
             self.revert_definition(index, cluster);
             self.revisions.is_latest_failed = summary.is_latest_failed && latest_index.is_some();
             self.spec.replicas = summary.replica_count;
+            if let Some(later) =
+                summary.deployment.filter(|it| it.version > adoption.backup_version)
+            {
+                let is_running = later.revision_index == summary.running_revision_index;
+                let previous = backup_build.filter(|_| !is_renumbered);
+                self.adopt_deployment(later, is_running, previous, latest_index, cluster);
+            }
+        } else {
+            let (revisions, index) = (&self.revisions, self.revisions.running.revision_index);
+            let is_known = backup_build.is_some_and(|it| it.revision_index == index)
+                || revisions.last_deployment.is_some_and(|it| it.revision_index == index);
+            cluster.record_irreversible_deployment((!is_known).then_some(route.version));
         }
         let has_agent = self.has_agent();
         for instance in
@@ -103,6 +128,35 @@ impl ServiceRecord {
             };
         }
         result
+    }
+
+    /// Records a deployment from after the backup. An undo can reverse it only if it replaced
+    /// `backup_build`, and its revision is running or has the backup's `latest_index`.
+    fn adopt_deployment(
+        &mut self,
+        later: DeploymentSummary,
+        is_running: bool,
+        backup_build: Option<Build>,
+        latest_index: Option<u32>,
+        cluster: &mut Cluster,
+    ) {
+        let mut version = later.version;
+        let previous = backup_build.filter(|it| it.revision_index == later.previous_revision_index);
+        let index = match is_running {
+            true => Some(self.revisions.running.revision_index),
+            false => latest_index.filter(|&index| index == later.revision_index),
+        };
+        match previous.zip(index).filter(|(previous, index)| previous.revision_index != *index) {
+            Some((previous, revision_index)) => {
+                let deployment = Deployment { version, previous, revision_index };
+                self.revisions.record_deployment(deployment, cluster);
+            }
+            None => {
+                // An undo of the deployment's other services would leave this one on its revision.
+                version.0 += u64::from(is_running);
+                cluster.record_irreversible_deployment(Some(version));
+            }
+        }
     }
 
     /// Records the build of an instance whose agent has answered after the adoption.

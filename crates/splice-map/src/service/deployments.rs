@@ -1,9 +1,15 @@
 //! Keeps a service's moves and first instance consistent with the revision that the operator chose.
 
-use splice_api::{Directive, MoveMode, MovePhase};
+use splice_api::{Directive, MoveMode, MovePhase, OperationId};
 
-use super::{Deployment, MoveGoal, MoveRecord, ServiceRecord};
+use super::{
+    Build, Deployment, MoveGoal, MoveRecord, ServiceRecord, TrialSubject,
+    revisions::UNKNOWN_PROGRAM,
+};
 use crate::state::Cluster;
+
+/// The reason of the takeover that `service restart` causes.
+pub(crate) const RESTART_REASON: &str = "restarted by an operator";
 
 impl ServiceRecord {
     /// Returns the deployment that an undo reverses. One in progress counts whatever the definition is.
@@ -16,6 +22,45 @@ impl ServiceRecord {
             .get_unfinished_deployment()
             .filter(|_| to_revision.is_none() && cluster.is_version_4()))
         .or_else(|| self.revisions.find_reversible_deployment(to_revision))
+    }
+
+    /// Records `deployment`, unless it only anticipates an unfinished one of the same revision.
+    pub(super) fn record_or_join_deployment(&mut self, deployment: Deployment, cluster: &Cluster) {
+        let joined = (self.get_unfinished_deployment())
+            .filter(|it| it.revision_index == deployment.revision_index && cluster.is_version_4());
+        let version = joined.unwrap_or(deployment).version;
+        self.revisions.record_deployment(Deployment { version, ..deployment }, cluster);
+    }
+
+    /// Records that a restart has replaced the build `previous` by the running revision.
+    pub fn record_restart_deployment(&mut self, previous: Build, cluster: &Cluster) {
+        let (version, revision_index) = (cluster.version, self.revisions.running.revision_index);
+        self.record_or_join_deployment(Deployment { version, previous, revision_index }, cluster);
+        if cluster.is_version_4() {
+            self.revisions.running.program_digest = UNKNOWN_PROGRAM;
+        }
+    }
+
+    /// Returns the version of the deployment, if the successor's start with `build` replaces only
+    /// the program, and an operator has asked for that start.
+    pub fn find_program_deployment(&self, build: Build, cluster: &Cluster) -> Option<OperationId> {
+        let Some(record) = self.get_active_move() else {
+            let is_replaced = ![build.program_digest, UNKNOWN_PROGRAM]
+                .contains(&self.revisions.running.program_digest);
+            let is_restart = self.route.holder.is_none()
+                && self.recovery.last_failure.as_deref() == Some(RESTART_REASON);
+            return (is_replaced && is_restart).then_some(cluster.version);
+        };
+        let is_requested = match record.goal {
+            MoveGoal::ReplaceProgram | MoveGoal::UseLatest => true,
+            MoveGoal::KeepRunning => {
+                record.status.operation_id.is_some() || record.departure.is_none()
+            }
+            MoveGoal::Deploy(_) | MoveGoal::Restore(_) => false,
+        };
+        let subjects = self.list_trial_subjects(record, build);
+        (is_requested && matches!(subjects[..], [TrialSubject::Program { .. }, ..]))
+            .then(|| record.status.operation_id.unwrap_or(cluster.version))
     }
 
     /// Skips the queued moves that would replace the latest revision, which has just been deployed.
@@ -59,7 +104,7 @@ impl ServiceRecord {
         }
     }
 
-    fn get_unfinished_deployment(&self) -> Option<Deployment> {
+    pub(super) fn get_unfinished_deployment(&self) -> Option<Deployment> {
         self.revisions.last_deployment.filter(|deployment| {
             self.moves.iter().any(|MoveRecord { status, is_cancelled, .. }| {
                 status.operation_id == Some(deployment.version)

@@ -26,6 +26,7 @@ use splice_proto::{
 };
 
 pub(crate) use self::{
+    deployments::RESTART_REASON,
     evacuations::PendingEvacuation,
     instance::{InstanceRecord, Location},
     moves::{MoveRecord, MoveSchedule, Position},
@@ -244,7 +245,7 @@ impl ServiceRecord {
         self.advance_ownership(cluster);
         self.record_planned_deployment(cluster);
         self.stop_outdated_launch(cluster);
-        self.prune_revisions();
+        self.prune_revisions(cluster);
         self.prune_redirects();
         let is_suspected =
             self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))

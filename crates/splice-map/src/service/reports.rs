@@ -245,6 +245,9 @@ impl ServiceRecord {
         } else {
             self.route.holder = Some(placement);
             self.revisions.running = build;
+            if self.get_open_trial().is_some() && cluster.is_version_4() {
+                self.trial.iter_mut().for_each(|trial| trial.started_at_ms = cluster.time_ms);
+            }
             if self.holder_epoch == Epoch(0) {
                 // A deletion that expects a service without state must fail from now on.
                 (self.version, self.definition_version) = (cluster.version, None);

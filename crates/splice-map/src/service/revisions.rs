@@ -137,6 +137,19 @@ impl Revisions {
     /// Records that the revision `index` has failed, if a later deployment could start it again.
     pub fn mark_failed(&mut self, index: u32, cluster: &Cluster) {
         self.is_latest_failed |= cluster.is_version_3() && index == self.latest_index;
+        if let Some(revision) = self.others.get(&index).filter(|_| cluster.is_version_4()) {
+            let (digests, digest) = (&mut self.failed_digests, revision.compute_digest());
+            digests.retain(|&it| it != digest);
+            digests.push(digest);
+            digests.drain(..digests.len().saturating_sub(MAX_FAILED_REVISIONS));
+        }
+    }
+
+    /// Records that a rollout has deployed the revision `index`, which may have failed before.
+    pub fn clear_failure(&mut self, index: u32) {
+        self.is_latest_failed &= index != self.latest_index;
+        let digest = self.others.get(&index).map(Revision::compute_digest);
+        self.failed_digests.retain(|&it| Some(it) != digest);
     }
 
     pub fn record_deployment(&mut self, deployment: Deployment, cluster: &Cluster) {
@@ -290,7 +303,10 @@ impl ServiceRecord {
         Build { program_digest: record.reported_digest.unwrap_or(build.program_digest), ..build }
     }
 
-    pub(super) fn prune_revisions(&mut self) {
+    pub(super) fn prune_revisions(&mut self, cluster: &Cluster) {
+        // A halt marks this revision as failed, even if no queued move names it.
+        let unfinished = (self.revisions.last_deployment)
+            .filter(|it| cluster.is_watching(it.version) && cluster.is_version_4());
         let Revisions { running, others, last_deployment, earlier_deployments, .. } =
             &mut self.revisions;
         let builds = (self.instances.iter().map(|instance| instance.build))
@@ -298,6 +314,7 @@ impl ServiceRecord {
             .chain(self.trial.as_ref().map(|trial| trial.previous))
             .chain(earlier_deployments.iter().chain(&*last_deployment).map(|it| it.previous));
         let used_indexes = (builds.map(|build| build.revision_index))
+            .chain(unfinished.map(|deployment| deployment.revision_index))
             .chain(self.moves.iter().filter_map(|record| record.goal.get_revision_index()));
         others.retain(|&index, _| used_indexes.clone().any(|used_index| used_index == index));
     }

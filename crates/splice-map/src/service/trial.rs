@@ -1,10 +1,11 @@
 //! Follows the target of a move after its activation, and charges its loss to the move's operation.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{MoveMode, MoveOutcome, OperationId};
 
 use super::{Build, Deployment, MoveGoal, MoveRecord, ServiceRecord, revisions::UNKNOWN_PROGRAM};
-use crate::state::Cluster;
+use crate::{Since4, state::Cluster};
 
 /// The exit of a tried build counts against an operation for this time after its activation.
 pub(crate) const ATTRIBUTION_PERIOD_MS: u64 = 30_000;
@@ -20,6 +21,10 @@ pub(crate) struct Trial {
     pub started_at_ms: u64,
     /// The holder has been healthy for the minimum time.
     has_passed: bool,
+    /// The trial is that of a backup, and may have passed since. The first loss of the holder
+    /// therefore repeats it.
+    #[serde(with = "As::<Since4>")]
+    is_unverified: bool,
 }
 
 /// What a trial tests. An operation has a canary and a batch size for each.
@@ -45,6 +50,7 @@ impl ServiceRecord {
     /// Replaces the trial by one without an operation that can return to `previous`, or ends it.
     pub fn restart_trial(&mut self, previous: Option<Build>, cluster: &Cluster) {
         let (subjects, started_at_ms) = (vec![TrialSubject::AnyChange], cluster.time_ms);
+        let is_unverified = self.trial.as_ref().is_some_and(|trial| trial.is_unverified);
         self.trial = previous.map(|previous| {
             Box::new(Trial {
                 operation_id: None,
@@ -52,8 +58,19 @@ impl ServiceRecord {
                 previous,
                 started_at_ms,
                 has_passed: false,
+                is_unverified,
             })
         });
+    }
+
+    pub fn mark_trial_unverified(&mut self) {
+        self.trial.iter_mut().for_each(|trial| trial.is_unverified = true);
+    }
+
+    /// Starts an unverified trial again as an ordinary one. Returns whether there was one.
+    fn repeat_unverified_trial(&mut self, cluster: &Cluster) -> bool {
+        let trial = self.trial.as_mut().filter(|trial| trial.is_unverified && !trial.has_passed);
+        trial.map(|it| (it.is_unverified, it.started_at_ms) = (false, cluster.time_ms)).is_some()
     }
 
     /// Returns what is untried if the target of `record` runs `build`.
@@ -99,16 +116,18 @@ impl ServiceRecord {
         if goal == MoveGoal::UseLatest && build.revision_index != replaced.revision_index {
             let (version, revision_index) =
                 (operation_id.unwrap_or(cluster.version), build.revision_index);
-            let deployment = Deployment { version, previous, revision_index };
-            self.revisions.record_deployment(deployment, cluster);
+            self.record_or_join_deployment(
+                Deployment { version, previous, revision_index },
+                cluster,
+            );
             if !is_cancelled {
                 self.skip_superseded_moves(cluster);
             }
         }
-        if goal == MoveGoal::Deploy(self.revisions.latest_index)
+        if let MoveGoal::Deploy(index) = goal
             && operation_id.is_some_and(|id| !cluster.is_halted(id))
         {
-            self.revisions.is_latest_failed = false;
+            self.revisions.clear_failure(index);
         }
         let at_ms = cluster.time_ms;
         cluster.record_progress(operation_id, &[]);
@@ -123,8 +142,14 @@ impl ServiceRecord {
                 trial.started_at_ms = at_ms;
             }
         } else {
-            let trial =
-                Trial { operation_id, subjects, previous, started_at_ms: at_ms, has_passed: false };
+            let trial = Trial {
+                operation_id,
+                subjects,
+                previous,
+                started_at_ms: at_ms,
+                has_passed: false,
+                is_unverified: false,
+            };
             self.trial = Some(Box::new(trial));
         }
         Some(())
@@ -154,7 +179,8 @@ impl ServiceRecord {
 
     /// Handles an exit that a replica of the same build has survived. The trial starts again.
     pub(super) fn fail_open_trial(&mut self, reason: &str, cluster: &mut Cluster) {
-        if let Some(trial) = &mut self.trial
+        if !self.repeat_unverified_trial(cluster)
+            && let Some(trial) = &mut self.trial
             && (!trial.has_passed
                 || trial
                     .operation_id
@@ -168,12 +194,14 @@ impl ServiceRecord {
     /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback,
     /// or the watch of the deployment in which the running build has failed.
     pub(super) fn end_trial_by_takeover(&mut self, reason: &str, cluster: &mut Cluster) {
+        let is_repeated = self.repeat_unverified_trial(cluster);
         let is_watched = !cluster.is_version_4()
             || self
                 .revisions
                 .last_deployment
                 .is_some_and(|it| cluster.has_halted_watch(it.version));
         if let Some(Trial { operation_id, previous, has_passed, .. }) = self.trial.as_deref()
+            && !is_repeated
             && (!has_passed
                 || operation_id
                     .is_some_and(|id| cluster.is_watching(id) || cluster.has_halted_watch(id))
@@ -200,8 +228,9 @@ impl ServiceRecord {
         // A build that keeps exiting must reach the limit of its operation's late exits.
         let running = self.revisions.running;
         self.trial.take_if(|trial| {
-            trial.previous == running
-                || trial.operation_id.is_none_or(|id| !cluster.late_watches.contains_key(&id))
+            let is_watched =
+                trial.operation_id.is_some_and(|id| cluster.late_watches.contains_key(&id));
+            trial.previous == running || !(is_watched || is_repeated)
         });
         self.activation = None;
     }

@@ -45,6 +45,9 @@ pub(crate) struct Adoption {
     /// Some node has reported the revocations that it knows.
     #[serde(with = "As::<Since4>")]
     pub has_revocations: bool,
+    /// The groups in which a gateway has listed a view of the lost cluster, of any version.
+    #[serde(with = "As::<Since4>")]
+    pub listed_groups: BTreeSet<String>,
 }
 
 /// Lasts while only silent nodes may know of revocations from after a restored backup.

@@ -8,6 +8,7 @@ mod history;
 mod host_health;
 mod keys;
 mod operations;
+mod safeguards;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -96,6 +97,9 @@ pub(crate) struct Cluster {
     /// The version that last changed a host's cordon.
     #[serde(with = "As::<crate::Since4>")]
     pub cordon_version: MapVersion,
+    /// The version that last changed the result of `copy_safeguards`.
+    #[serde(with = "As::<crate::Since4>")]
+    pub safeguard_version: MapVersion,
     /// The cluster has never had a service.
     #[serde(with = "As::<crate::Since4>")]
     pub is_unused: bool,

@@ -128,3 +128,48 @@ fn restart_fails_over_and_then_deploys_the_pending_revision() {
         .unwrap();
     assert_eq!(fleet.count_takeovers(), 1);
 }
+
+#[test]
+fn undo_takes_no_older_deployment_for_a_program_that_an_operator_deployed() {
+    for case in ["evacuation", "restart", "crash", "restart with a revision"] {
+        let mut fleet = Fleet::with_programs(2, Some("h0"));
+        fleet.set_command(0..1, "new");
+        fleet.run_operation(build_rollout(), |_| false);
+        fleet.program_digest = Some(2);
+        if case == "restart with a revision" {
+            fleet.set_command(1..2, "newer");
+        }
+        match case {
+            "evacuation" => drop(fleet.run_operation(build_evacuation(), |_| false)),
+            "crash" => fleet.report_exit(fleet.get_holder("s1").instance_id),
+            _ => drop(fleet.apply(Command::RestartService { name: "s1".to_owned() }).unwrap()),
+        }
+        fleet.run_until_idle();
+        assert!(!fleet.list_holders(is_replaced).is_empty());
+        let is_refused = fleet.apply(build_undo()).is_err();
+        assert_eq!(is_refused, matches!(case, "evacuation" | "restart"), "{case}");
+    }
+}
+
+#[test]
+fn undo_covers_a_deployment_that_one_service_has_run_ahead_of() {
+    for deployment in [build_rollout(), build_reshuffle()] {
+        for case in ["move", "restart", "reshuffle"] {
+            let mut fleet = Fleet::with_programs(6, None);
+            fleet.set_command(0..6, "bad");
+            fleet.start_operation(deployment.clone());
+            fleet.run_for(1_000);
+            let name = fleet.list_holders(|it| !is_bad_build(it)).remove(0).service_name;
+            let command = match case {
+                "move" => Command::RequestMove(build_move(&name)),
+                "restart" => Command::RestartService { name },
+                _ => build_reshuffle(),
+            };
+            fleet.apply(command).unwrap();
+            fleet.run_for(2_000);
+            fleet.start_operation(build_undo());
+            fleet.run_for(60_000);
+            assert_eq!(fleet.count_holders("server"), 6, "{case}");
+        }
+    }
+}

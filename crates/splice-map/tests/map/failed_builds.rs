@@ -231,3 +231,29 @@ fn only_a_rollout_deploys_a_failed_revision_to_a_service_that_cannot_start() {
     assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
     assert_eq!(fleet.count_holders("bad"), 1);
 }
+
+#[test]
+fn revision_that_fails_after_a_further_update_is_failed_too() {
+    for deployment in [build_rollout(), build_reshuffle()] {
+        let mut fleet = Fleet::with_programs(3, None);
+        fleet.set_command(0..3, "bad");
+        let id = fleet.start_operation(deployment).operation_id.unwrap();
+        fleet.run_for(1_000);
+        fleet.set_command(0..3, "server");
+        assert!(!fleet.finish_operation(id, is_bad_build).has_succeeded());
+        fleet.set_command(0..3, "bad");
+        let count_failed = |fleet: &Fleet| {
+            fleet.map.get_rollout_status(&Selection::default()).unwrap().failed_services.len()
+        };
+        assert_eq!(count_failed(&fleet), 3);
+        fleet.run_operation(build_reshuffle(), |_| false);
+        assert_eq!(fleet.count_holders("bad"), 0);
+
+        let id = fleet.start_operation(build_rollout()).operation_id.unwrap();
+        fleet.set_command(0..3, "server");
+        assert!(fleet.finish_operation(id, |_| false).has_succeeded());
+        fleet.run_operation(build_rollout(), |_| false);
+        fleet.set_command(0..3, "bad");
+        assert_eq!(count_failed(&fleet), 0);
+    }
+}

@@ -29,6 +29,7 @@ mod registration;
 mod replicas;
 mod restore;
 mod restore_changes;
+mod restore_history;
 mod restore_safety;
 mod revisions;
 mod rollouts;

@@ -9,7 +9,7 @@ use crate::{
     rollouts::{build_rollout, build_undo},
 };
 
-fn restore_at_once(fleet: &mut Fleet, backup: &[u8]) {
+pub fn restore_at_once(fleet: &mut Fleet, backup: &[u8]) {
     let lost = LostCluster::start_restore(fleet, backup);
     lost.run_for(fleet, 500, &[]);
     lost.assert_adopted(fleet);
@@ -20,7 +20,7 @@ fn create_service(fleet: &mut Fleet, spec: ServiceSpec) {
     fleet.run_for(1_000);
 }
 
-fn get_peer(fleet: &Fleet, name: &str) -> GatewayPeer {
+pub fn get_peer(fleet: &Fleet, name: &str) -> GatewayPeer {
     let group = unwrap_snapshot(fleet.map.watch_gateway(name, None)).group.unwrap();
     group.peers.into_iter().find(|peer| peer.name == name).unwrap()
 }

@@ -32,6 +32,17 @@ define_layouts! {
         cordoned_hosts: Vec<String>,
         #[serde(with = "As::<Option<Stored>>")]
         policy: Option<ReshufflePolicy>,
+        #[serde(with = "As::<Stored>")]
+        safeguards: ClusterSafeguards,
+    }
+
+    struct ClusterSafeguards {
+        policy_halt_reason: Option<String>,
+        is_rebalancing_halted: bool,
+        failed_program_digests: BTreeSet<u64>,
+        irreversible_deployments: BTreeSet<MapVersion>,
+        expired_gateways: BTreeSet<String>,
+        drained_expired_gateways: BTreeSet<String>,
     }
 
     struct ServiceSummary {
@@ -43,6 +54,14 @@ define_layouts! {
         latest_revision_index: u32,
         is_latest_failed: bool,
         fallback_revision_index: Option<u32>,
+        #[serde(with = "As::<Option<Stored>>")]
+        deployment: Option<DeploymentSummary>,
+    }
+
+    struct DeploymentSummary {
+        version: MapVersion,
+        previous_revision_index: u32,
+        revision_index: u32,
     }
 
     struct InventoryService {
