@@ -16,7 +16,7 @@ sleeping goroutine: a writer that waits for a database looks the same. The label
 goroutine as still waiting.
 
 The first fix listed and awaited every sleeping goroutine, and an independent tester of it, a model, exceeded the freeze
-timeout with 4,000 clients. A function with 64 goroutines is now judged from the drain.
+timeout with 4,000 clients. The pause no longer waits for 64 goroutines of one function that were never idle.
 
 **Cost.** Two goroutine profiles and at least one dump in the pause, and 100 ms if a handler's goroutine sleeps. A
 server that starts no goroutine pays one profile.

@@ -6,8 +6,7 @@
 
 **Cause.** `gob` encodes only the offset.
 
-**Fix.** The zone's name follows the value. Still open: a pointer from the state to a package's constant, a
-`*time.Location` included, becomes a pointer to a copy.
+**Fix.** The zone's name follows the value.
 
 **Cost.** None.
 

@@ -37,9 +37,13 @@ def test_changed_variable_refuses_moves_unless_it_is_local(
         client.sendall(b"b\n")
         assert lines.readline() == "1 [a b]\n"
         cluster.run_command("move", name, "--force")
-        assert lines.readline() == "recovered true\n"
+        # The client has seen the lost history. The restart's greeting may precede the reset.
+        with pytest.raises(ConnectionResetError):
+            lines.read()
+    with socket.create_connection(address, 60) as client, client.makefile() as lines:
+        assert lines.readline() == "recovered false\n"
         client.sendall(b"c\n")
-        assert lines.readline() == "1 [c]\n"
+        assert lines.readline().endswith(" [c]\n")
 
 
 @pytest.mark.parametrize(

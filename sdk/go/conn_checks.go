@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"splice/internal/goroutines"
+	"splice/internal/value"
 	"splice/internal/variables"
 )
 
@@ -27,6 +28,8 @@ type expectation struct {
 	IsForced  bool
 	// SetupNames and IdleNames are those of the source's goroutineHistory.
 	SetupNames, IdleNames map[string]bool
+	// ConstantIndexes has, by the path from a variable, the objects to which the state points too.
+	ConstantIndexes map[string]uint64
 }
 
 // processChecks finds what a move would lose outside the declared state. Its zero value finds
@@ -38,11 +41,12 @@ type processChecks struct {
 	history    goroutineHistory
 	// startedCounts counts the goroutines by function, from the start of a source's pause.
 	startedCounts map[string]int
-	// activatedTimers counts the timers that HandleActivate has set, by function.
-	activatedTimers map[string]int
+	// activatedTimers counts the timers that HandleActivate has set.
+	activatedTimers map[variables.TimerKind]int
 	// work is what a target must start again.
-	work     pendingWork
-	isForced bool
+	work            pendingWork
+	isForced        bool
+	constantIndexes map[string]uint64
 	// hasExpectation lasts from the restore until the target has been compared.
 	hasExpectation bool
 	// initialGoroutines counts those that precede the restarts, by function.
@@ -102,10 +106,13 @@ func (t *connTable[_]) checkBeforePause() error {
 	return nil
 }
 
-func (t *connTable[_]) encodeExpectation() ([]byte, error) {
+func (t *connTable[_]) encodeExpectation(targets map[uint64]value.Object) ([]byte, error) {
 	c := &t.checks
 	work, changes := t.listPendingWork(), c.variables.captureChanges(t.listAddresses())
-	return json.Marshal(expectation{changes, work, t.context.IsMoveForced(), c.history.setupNames, c.history.idleNames})
+	changes.HasInterruptedHandlers = len(t.listConns()) < len(t.conns)
+	return json.Marshal(expectation{
+		changes, work, t.context.IsMoveForced(), c.history.setupNames, c.history.idleNames, c.findConstantIndexes(targets),
+	})
 }
 
 func (c *processChecks) restoreExpectation(part []byte) error {
@@ -114,21 +121,26 @@ func (c *processChecks) restoreExpectation(part []byte) error {
 	c.variables.expected, c.work, c.isForced = expected.Variables, expected.Work, expected.IsForced
 	entryCount := len(expected.Variables.Values) + len(expected.Variables.References)
 	c.hasExpectation = c.isEnabled && (entryCount > 0 || !c.work.isEmpty())
-	c.history.setupNames = expected.SetupNames
+	c.history.setupNames, c.constantIndexes = expected.SetupNames, expected.ConstantIndexes
 	if len(c.work.Goroutines) > 0 {
 		c.initialGoroutines = goroutines.CountStarted()
 	}
 	return err
 }
 
-func (t *connTable[_]) countTimers() map[string]int {
+func (t *connTable[_]) countTimerKinds() map[variables.TimerKind]int {
 	if t.checks.variables.set == nil {
 		return nil
 	}
-	counts := t.checks.variables.set.CountTimers()
-	for name := range counts {
-		if counts[name] -= t.checks.activatedTimers[name]; counts[name] <= 0 || t.checks.localNames.HasFunction(name) {
-			delete(counts, name)
+	return t.checks.variables.set.CountTimers()
+}
+
+// countTimers counts, by function, the timers that a target must set again.
+func (t *connTable[_]) countTimers() map[string]int {
+	counts := map[string]int{}
+	for kind, count := range t.countTimerKinds() {
+		if count -= t.checks.activatedTimers[kind]; count > 0 && !t.checks.localNames.HasFunction(kind.Function) {
+			counts[kind.Function] += count
 		}
 	}
 	return counts
@@ -192,11 +204,11 @@ func (t *connTable[_]) callHandleActivate(info InstanceInfo) error {
 	if t.server.HandleActivate == nil {
 		return nil
 	}
-	earlierCounts, activatedTimers := t.countTimers(), map[string]int{}
+	earlierCounts, activatedTimers := t.countTimerKinds(), map[variables.TimerKind]int{}
 	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
-	for name, count := range t.countTimers() {
-		if count > earlierCounts[name] {
-			activatedTimers[name] = count - earlierCounts[name]
+	for kind, count := range t.countTimerKinds() {
+		if count > earlierCounts[kind] {
+			activatedTimers[kind] = count - earlierCounts[kind]
 		}
 	}
 	t.checks.activatedTimers = activatedTimers

@@ -20,9 +20,46 @@ func (r *failureRecorder) Fatalf(format string, arguments ...any) {
 	runtime.Goexit()
 }
 
+func recordFailure(t *testing.T, run func(*failureRecorder)) string {
+	recorder, done := &failureRecorder{T: t}, make(chan bool)
+	go func() {
+		defer close(done)
+		run(recorder)
+	}()
+	<-done
+	return recorder.failure
+}
+
+func TestPointersToConstantsMove(t *testing.T) {
+	tester := splicetest.StartProgram(t, "./testdata/constants")
+	client := tester.OpenStream(nil)
+	tester.SendData(client, []byte("set\n"))
+	tester.SendData(client, []byte("compare\n"))
+	if actual := strings.Join(client.TakeMessages(), ""); strings.Count(actual, "true") != 14 {
+		t.Fatal(actual)
+	}
+}
+
+func TestPointerToAChangedVariableRefusesTheMove(t *testing.T) {
+	failure := recordFailure(t, func(recorder *failureRecorder) {
+		tester := splicetest.StartProgram(recorder, "./testdata/constants")
+		tester.SendData(tester.OpenStream(nil), []byte("update\n"))
+	})
+	if !strings.Contains(failure, "points to `main.mutedRole`") {
+		t.Fatal(failure)
+	}
+}
+
 func TestLossRefusesTheMove(t *testing.T) {
 	for _, row := range []struct{ arguments, command, expected string }{
-		{"plain", "sell", "variable `main.products` would be lost"},
+		{"plain", "sell", "variable `main.products.stockCount` would be lost"},
+		{"plain", "queue", "variable `main.waitingNames` would be lost"},
+		{"plain", "queue in lobby", "variable `main.lobbies.queue` would be lost"},
+		{"plain", "queue and take", ""},
+		{"plain", "pass", "variable `main.turns` would be lost"},
+		{"plain", "start", "variable `main.started` would be lost"},
+		{"plain", "play", "variable `main.getPhase` would be lost"},
+		{"expired activationTimerEnd", "round", ".scheduleCall."},
 		{"plain", "connect", "variable `main.isConnected` would be lost"},
 		{"plain", "open", "variable `main.descriptor` would be lost"},
 		{"plain", "query", "Count` would be lost"}, // No counter moves while `database` is nil.
@@ -48,18 +85,15 @@ func TestLossRefusesTheMove(t *testing.T) {
 		row := row
 		t.Run(row.arguments+" "+row.command, func(t *testing.T) {
 			t.Parallel()
-			recorder, done := &failureRecorder{T: t}, make(chan bool)
-			go func() {
-				defer close(done)
+			failure := recordFailure(t, func(recorder *failureRecorder) {
 				tester := splicetest.StartProgram(recorder, "./testdata/undeclared", strings.Fields(row.arguments)...)
 				tester.CloseStream(tester.OpenStream(nil))
 				client := tester.OpenStream(nil)
 				tester.SendData(client, []byte(row.command+"\n"))
 				tester.MoveService()
-			}()
-			<-done
-			if !strings.Contains(recorder.failure, row.expected) || row.expected == "" && recorder.failure != "" {
-				t.Fatalf("expected %q, got %q", row.expected, recorder.failure)
+			})
+			if !strings.Contains(failure, row.expected) || row.expected == "" && failure != "" {
+				t.Fatalf("expected %q, got %q", row.expected, failure)
 			}
 		})
 	}

@@ -233,13 +233,6 @@ func (t *connTable[ConnState]) listStates(conns []*Conn[ConnState]) []any {
 }
 
 func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
-	changes, err := t.encodeExpectation()
-	if err != nil {
-		return nil, err
-	}
-	if t.checks.isEnabled {
-		t.context.instance.output.writeFrame(frame.Part, frame.ExpectationPart, changes)
-	}
 	conns := t.listConns()
 	records := make([]connRecord, len(conns))
 	for index, conn := range conns {
@@ -250,11 +243,20 @@ func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
 		return nil, err
 	}
 	encoded := snapshot.Bytes()
-	encodeStates := func() { encoded, err = value.Encode(encoded, t.listStates(conns)...) }
+	var targets map[uint64]value.Object
+	var err error
+	encodeStates := func() { encoded, targets, err = value.Encode(encoded, t.listStates(conns)...) }
 	if t.busyCount > 0 { // An interrupted handler has not returned.
 		runOnOneProcessor(encodeStates)
 	} else {
 		encodeStates()
+	}
+	if err != nil || !t.checks.isEnabled {
+		return encoded, err
+	}
+	changes, err := t.encodeExpectation(targets)
+	if err == nil {
+		t.context.instance.output.writeFrame(frame.Part, frame.ExpectationPart, changes)
 	}
 	return encoded, err
 }
@@ -340,7 +342,7 @@ func (t *connTable[ConnState]) decodeSnapshot(snapshot []byte) error {
 		conns[index] = t.addConn(record)
 		conns[index].IsRecovered, t.lastSequence = true, record.Sequence
 	}
-	return value.Decode(input.Bytes(), t.listStates(conns)...)
+	return t.checks.decodeStates(input.Bytes(), t.listStates(conns))
 }
 
 // decodeGobSnapshot loads a snapshot of release 0.2.0.

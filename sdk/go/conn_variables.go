@@ -43,6 +43,8 @@ type variableChanges struct {
 	References map[string]variables.References
 	// Resources has, for each reference whose content is not compared, whether it is set.
 	Resources variables.Names
+	// HasInterruptedHandlers means that a registry may still have clients that the move has reset.
+	HasInterruptedHandlers bool
 }
 
 // variableCheck moves counters, and finds other variables that the handlers' restarts do not rebuild.
@@ -75,7 +77,9 @@ func (c *variableCheck) excludeChanges(function func() error) error {
 		}
 	}
 	for name, value := range c.set.ReadValues() {
-		if value.Checksum != before[name].Checksum {
+		// A hub that function has started may be taking what the restarts have queued.
+		isDraining := value.IsChannel && before[name].Checksum != c.initialValues[name].Checksum
+		if value.Checksum != before[name].Checksum && !isDraining {
 			c.initialValues[name] = value
 		}
 	}
@@ -96,7 +100,7 @@ func (c *variableCheck) findOversizedValues() (losses []loss) {
 func trimContentSuffix(name string) string { return strings.TrimSuffix(name, variables.ContentSuffix) }
 
 func (c *variableCheck) captureChanges(ids map[uintptr]uint64) variableChanges {
-	changes := variableChanges{map[string]variables.Value{}, map[string]variables.References{}, nil}
+	changes := variableChanges{Values: map[string]variables.Value{}, References: map[string]variables.References{}}
 	if c.set == nil {
 		return changes
 	}
@@ -129,10 +133,13 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 		return nil
 	}
 	references := c.set.FindReferences(ids)
+	// The missing connections explain why these variables differ.
+	var incompleteRegistries []string
 	for _, name := range listSortedKeys(c.expected.References) {
 		if actual := references[name]; actual.IsComplete {
 			if streams := subtractIDs(c.expected.References[name].IDs, actual.IDs); len(streams) > 0 {
 				losses = append(losses, describeVariableLoss(name, streams))
+				incompleteRegistries = append(incompleteRegistries, name)
 			}
 		}
 	}
@@ -144,8 +151,11 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 		isMovable := c.isCounter(name, actual) && hasAllResources
 		if exists && actual.Checksum != expected.Checksum && !isMovable {
 			var streams []StreamID
+			isRebuilt := actual.Checksum != c.initialValues[name].Checksum
 			name := trimContentSuffix(name)
-			if c.set.HoldsChannels(name) { // Any handler may have registered one.
+			// Any client may have seen other data, and any handler may have registered a channel.
+			isRegistry := isInVariables(name, incompleteRegistries) || isRebuilt && c.expected.HasInterruptedHandlers
+			if !isRegistry || c.set.HoldsChannels(name) {
 				for _, id := range ids {
 					streams = append(streams, StreamID(id))
 				}
@@ -176,12 +186,17 @@ func (c *variableCheck) findUntouchedValues() (losses []loss) {
 
 // holdsConnections returns whether a later restart may register in the variable or field.
 func (c *variableCheck) holdsConnections(name string) bool {
-	for holder := range c.expected.References {
+	return isInVariables(name, listSortedKeys(c.expected.References)) || c.set.HoldsChannels(name)
+}
+
+// isInVariables returns whether name is one of variableNames, or a field of one.
+func isInVariables(name string, variableNames []string) bool {
+	for _, holder := range variableNames {
 		if name == holder || strings.HasPrefix(name, holder+".") {
 			return true
 		}
 	}
-	return c.set.HoldsChannels(name)
+	return false
 }
 
 // isCounter returns whether the source has sent the value as a counter, and it is one here too.

@@ -58,25 +58,6 @@ func selectTag(valueType reflect.Type) tag {
 	return selectKindTag(valueType)
 }
 
-// needsFieldEncoding returns whether the own encoding of value changes it, as one that omits a
-// field does, while it can move field by field.
-func needsFieldEncoding(value reflect.Value) bool {
-	visited := map[reflect.Type]bool{value.Type(): true}
-	if checkChildren(value.Type(), visited) != nil {
-		return false
-	}
-	for child := range visited {
-		if child.Kind() == reflect.Interface {
-			return false
-		}
-	}
-	var encoded bytes.Buffer
-	original, decoded := reflect.New(value.Type()), reflect.New(value.Type())
-	original.Elem().Set(value)
-	return gob.NewEncoder(&encoded).EncodeValue(original) != nil || gob.NewDecoder(&encoded).DecodeValue(decoded) != nil ||
-		!reflect.DeepEqual(original.Interface(), decoded.Interface())
-}
-
 // hasOwnEncoding is false for a method that is promoted from one of several fields.
 func hasOwnEncoding(valueType reflect.Type) bool {
 	var name string
@@ -182,26 +163,41 @@ type encoder struct {
 	// members holds the addressable fields and elements.
 	members []identity
 	checked map[reflect.Type]bool
+	// marshaledCounts counts the own encodings that have copied each map or pointer target. A field
+	// or element that they have copied has 0.
+	marshaledCounts map[identity]int
+	// shared holds those that an earlier pass has also found elsewhere.
+	shared map[identity]bool
 }
 
 // Encode appends what pointers point to. Each must have a type that passes [CheckType].
-func Encode(output []byte, pointers ...any) (encoded []byte, err error) {
+// It also returns the targets of the pointers inside those values, by index.
+func Encode(output []byte, pointers ...any) (encoded []byte, targets map[uint64]Object, err error) {
 	defer recoverError(&err)
-	e := encoder{output: output, indexes: map[identity]uint64{}, checked: map[reflect.Type]bool{}}
-	for index, pointer := range pointers {
-		e.indexes[identify(reflect.ValueOf(pointer))] = uint64(index)
-	}
-	e.nextIndex = uint64(len(pointers))
-	for _, pointer := range pointers {
-		e.encodeValue(reflect.ValueOf(pointer).Elem())
+	e := encoder{checked: map[reflect.Type]bool{}, shared: map[identity]bool{}}
+	for needsPass := true; needsPass; needsPass = e.recordSharedValues() {
+		e.output, e.members, e.nextIndex = output, nil, uint64(len(pointers))
+		e.indexes, e.marshaledCounts = map[identity]uint64{}, map[identity]int{}
+		for index, pointer := range pointers {
+			e.indexes[identify(reflect.ValueOf(pointer))] = uint64(index)
+		}
+		for _, pointer := range pointers {
+			e.encodeValue(reflect.ValueOf(pointer).Elem())
+		}
 	}
 	for _, member := range e.members {
 		if _, isTarget := e.indexes[member]; isTarget {
-			return nil, fmt.Errorf("a pointer to a field or element of type %v cannot move; "+
+			return nil, nil, fmt.Errorf("a pointer to a field or element of type %v cannot move; "+
 				"make that field or element a pointer too", member.valueType)
 		}
 	}
-	return e.output, nil
+	targets = map[uint64]Object{}
+	for target, index := range e.indexes {
+		if index >= uint64(len(pointers)) && target.valueType.Kind() != reflect.Map && target.valueType.Size() > 0 {
+			targets[index] = Object{GetTypeName(target.valueType), target.address}
+		}
+	}
+	return e.output, targets, nil
 }
 
 func identify(pointerOrMap reflect.Value) identity {
@@ -221,7 +217,7 @@ func (e *encoder) encodeValue(value reflect.Value) {
 			return
 		}
 	}
-	if valueTag == gobTag && needsFieldEncoding(value) {
+	if valueTag == gobTag && e.needsFieldEncoding(value) {
 		valueTag = selectKindTag(value.Type())
 	}
 	if valueTag == pointerTag || valueTag == mapTag {

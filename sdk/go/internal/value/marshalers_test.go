@@ -1,6 +1,7 @@
 package value
 
 import (
+	"encoding/json"
 	"reflect"
 	"strings"
 	"testing"
@@ -80,6 +81,48 @@ func (g *grid) UnmarshalBinary(data []byte) error {
 func TestCompleteMarshalerRebuildsItsViews(t *testing.T) {
 	var target grid
 	if err := copyValue(t, &grid{[]byte{1, 2}, []byte{1}}, &target); err != nil || &target.Cells[0] != &target.FirstRow[0] {
+		t.Fatal(err, target)
+	}
+}
+
+// roster has the JSON encoding that a cache client needs, which copies shared pointers.
+type roster struct {
+	Scores    []*int
+	Cells     []int
+	FirstRow  []int `json:"-"`
+	StartTime time.Time
+}
+
+func (r roster) MarshalBinary() ([]byte, error) { return json.Marshal(r) }
+
+func (r *roster) UnmarshalBinary(data []byte) error {
+	err := json.Unmarshal(data, r)
+	r.FirstRow = r.Cells[:1]
+	return err
+}
+
+func TestMarshalerForksNoSharedPointer(t *testing.T) {
+	createRoster := func(scores ...*int) roster {
+		return roster{Scores: scores, Cells: []int{1, 2}, FirstRow: []int{1}}
+	}
+	var source, target struct {
+		Outer, Inner, Left, Right, Unrelated roster
+		Score                                *int
+	}
+	inner, pair := new(int), new(int)
+	source.Score = new(int)
+	source.Outer, source.Inner = createRoster(source.Score), createRoster(inner, inner)
+	source.Left, source.Right, source.Unrelated = createRoster(pair), createRoster(pair), createRoster(new(int))
+	if err := copyValue(t, &source, &target); err != nil || target.Outer.Scores[0] != target.Score ||
+		target.Inner.Scores[0] != target.Inner.Scores[1] || target.Left.Scores[0] != target.Right.Scores[0] ||
+		&target.Unrelated.Cells[0] != &target.Unrelated.FirstRow[0] {
+		t.Fatal(err, target)
+	}
+}
+
+func TestMonotonicReadingDoesNotDisableAMarshaler(t *testing.T) {
+	source, target := roster{Cells: []int{1, 2}, FirstRow: []int{1}, StartTime: time.Now()}, roster{}
+	if err := copyValue(t, &source, &target); err != nil || &target.Cells[0] != &target.FirstRow[0] {
 		t.Fatal(err, target)
 	}
 }

@@ -28,16 +28,16 @@ type match struct {
 }
 
 func copyValue(t *testing.T, source, target any) error {
-	encoded, err := Encode(nil, source)
+	encoded, _, err := Encode(nil, source)
 	if err != nil {
 		return err
 	}
 	for length := range encoded {
-		if Decode(encoded[:length], target) == nil {
+		if Decode(encoded[:length], Constants{}, target) == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", length, len(encoded))
 		}
 	}
-	return Decode(encoded, target)
+	return Decode(encoded, Constants{}, target)
 }
 
 func TestZeroEmptyAndSharedValuesAreKept(t *testing.T) {

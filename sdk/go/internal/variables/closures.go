@@ -65,6 +65,17 @@ func (r *closureReader) addCaptures(values map[string]variable, address uintptr,
 	}
 }
 
+// listFunctionOffsets returns where a closure holds the functions that it has captured by value.
+func (r *closureReader) listFunctionOffsets(functionName string) (offsets []uintptr) {
+	for _, field := range r.listFields(functionName) {
+		valueType, _ := r.data.Type(field.typeOffset)
+		if _, isFunction := removeNames(valueType).(*dwarf.FuncType); isFunction {
+			offsets = append(offsets, uintptr(field.closureOffset))
+		}
+	}
+	return offsets
+}
+
 func (r *closureReader) listFields(functionName string) (fields []local) {
 	if methodName := strings.TrimSuffix(functionName, "-fm"); methodName != functionName {
 		if parameters := r.locals[methodName]; len(parameters) > 0 {

@@ -2,7 +2,10 @@ package variables
 
 import (
 	"debug/dwarf"
+	"hash/crc32"
 	"math/bits"
+	"runtime"
+	"strings"
 )
 
 // hashMultiplier is 2^64 divided by the golden ratio.
@@ -16,6 +19,8 @@ type contentHasher struct {
 	// visited has the targets of pointers, and pending those that are still to be read.
 	visited map[variable]bool
 	pending []variable
+	// skipsChannels is for a registry of connections, whose channels a ticker may fill at any time.
+	skipsChannels bool
 }
 
 func mixHash(hash, word uint64) uint64 {
@@ -23,8 +28,21 @@ func mixHash(hash, word uint64) uint64 {
 }
 
 // hashContent adds up the hashes of all objects, so their order and their cycles do not matter.
-func (h *contentHasher) hashContent(root variable) (sum uint64) {
+func (h *contentHasher) hashContent(root variable) uint64 {
 	h.visited, h.pending = map[variable]bool{root: true}, []variable{root}
+	return h.hashPending()
+}
+
+// hashColumn is like hashContent for one field of a slice's or array's elements.
+func (h *contentHasher) hashColumn(field *dwarf.StructField, first, length, elementBytes uintptr) (hash uint64) {
+	h.visited, h.pending = map[variable]bool{}, nil
+	for index := uintptr(0); index < length && h.remainingCost > 0; index++ {
+		hash = h.hashValue(hash, field.Type, first+index*elementBytes+uintptr(field.ByteOffset), true)
+	}
+	return mixHash(hash, uint64(length)) + h.hashPending()
+}
+
+func (h *contentHasher) hashPending() (sum uint64) {
 	for len(h.pending) > 0 && h.remainingCost > 0 {
 		next := h.pending[len(h.pending)-1]
 		h.pending = h.pending[:len(h.pending)-1]
@@ -44,6 +62,8 @@ func (h *contentHasher) hashValue(hash uint64, valueType dwarf.Type, address uin
 		return h.hashMemory(hash, address, uintptr(valueType.Basic().ByteSize))
 	case *dwarf.ArrayType:
 		return h.hashElements(hash, valueType.Type, address, uintptr(valueType.Count), followsPointers)
+	case *dwarf.FuncType:
+		return mixHash(hash, h.hashFunction(readWord(address)))
 	case *dwarf.PtrType:
 		if followsPointers {
 			return h.hashTarget(hash, variable{valueType.Type, readWord(address)})
@@ -80,6 +100,10 @@ func (h *contentHasher) hashTarget(hash uint64, target variable) uint64 {
 			}}.readMap(target.valueType.(*dwarf.StructType), target.address)
 		}
 		return mixHash(hash, sum)
+	case channelKind:
+		if target.address != 0 && !h.skipsChannels {
+			return h.hashChannel(hash, target)
+		}
 	case dataKind:
 		if target.address == 0 {
 			return mixHash(hash, 0)
@@ -90,6 +114,39 @@ func (h *contentHasher) hashTarget(hash uint64, target variable) uint64 {
 		return h.hashValue(mixHash(hash, 1), target.valueType, target.address, false)
 	}
 	return hash
+}
+
+// hashChannel leaves hash unchanged for an open, empty channel.
+func (h *contentHasher) hashChannel(hash uint64, channel variable) uint64 {
+	getAddress := func(name string) uintptr { return findFieldAddress(channel.valueType, channel.address, name) }
+	if readNumber(getAddress("closed"), 4) != 0 {
+		hash = mixHash(hash, 1)
+	}
+	length, capacity, firstIndex := readWord(getAddress("qcount")), readWord(getAddress("dataqsiz")), readWord(getAddress("recvx"))
+	if length == 0 || h.visited[channel] {
+		return hash
+	}
+	h.visited[channel] = true
+	defer delete(h.visited, channel)
+	waiter := findField(findField(channel.valueType, "recvq").Type, "first").Type
+	element, isTyped := removeNames(findField(waiter, "elem").Type).(*dwarf.PtrType)
+	for index := uintptr(0); isTyped && index < length && h.remainingCost > 0; index++ {
+		offset := (firstIndex + index) % capacity * uintptr(element.Type.Size())
+		hash = h.hashValue(hash, element.Type, readWord(getAddress("buf"))+offset, true)
+	}
+	return mixHash(hash, uint64(length)+1)
+}
+
+// hashFunction uses the name, which does not depend on the load address.
+func (s *Set) hashFunction(closure uintptr) uint64 {
+	if closure == 0 {
+		return 0
+	}
+	entry := readWord(closure)
+	if _, isKnown := s.functionHashes[entry]; !isKnown {
+		s.functionHashes[entry] = uint64(crc32.ChecksumIEEE([]byte(runtime.FuncForPC(entry).Name())))
+	}
+	return s.functionHashes[entry]
 }
 
 func (h *contentHasher) hashElements(hash uint64, elementType dwarf.Type, first, length uintptr, followsPointers bool) uint64 {
@@ -120,6 +177,7 @@ const (
 	// opaqueKind is for a library's type, and for a map of groups of connections.
 	opaqueKind typeKind = iota + 1
 	mapKind
+	channelKind
 	dataKind
 )
 
@@ -130,10 +188,15 @@ func (s *Set) classifyType(valueType dwarf.Type) typeKind {
 	}
 	kind = opaqueKind
 	switch resolved := removeNames(valueType).(type) {
-	case interface{ Basic() *dwarf.BasicType }, *dwarf.ArrayType, *dwarf.PtrType:
+	case interface{ Basic() *dwarf.BasicType }, *dwarf.ArrayType, *dwarf.PtrType, *dwarf.FuncType:
 		kind = dataKind
 	case *dwarf.StructType:
-		if name := resolved.StructName; !mapPattern.MatchString(name) {
+		if name := resolved.StructName; strings.HasPrefix(name, "hchan<") {
+			// The runtime fills the channels of tickers and signals.
+			if name != "hchan<time.Time>" && name != "hchan<os.Signal>" {
+				kind = channelKind
+			}
+		} else if !mapPattern.MatchString(name) {
 			if isString(resolved) || isSlice(resolved) || s.isData(name) {
 				kind = dataKind
 			}

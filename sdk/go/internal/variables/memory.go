@@ -44,6 +44,19 @@ func isSlice(valueType *dwarf.StructType) bool {
 	return len(valueType.Field) == 3 && valueType.Field[0].Name == "array" && valueType.Field[2].Name == "cap"
 }
 
+// readElements returns a nil elementType unless value is a slice or an array.
+func readElements(value variable) (elementType dwarf.Type, first, length uintptr) {
+	switch valueType := removeNames(value.valueType).(type) {
+	case *dwarf.ArrayType:
+		return valueType.Type, value.address, uintptr(valueType.Count)
+	case *dwarf.StructType:
+		if isSlice(valueType) {
+			return valueType.Field[0].Type.(*dwarf.PtrType).Type, readWord(value.address), readWord(value.address + wordBytes)
+		}
+	}
+	return nil, 0, 0
+}
+
 // findField follows names and pointers to a struct. It returns nil if that has no such field.
 func findField(valueType dwarf.Type, name string) *dwarf.StructField {
 	switch valueType := valueType.(type) {

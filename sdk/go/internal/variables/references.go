@@ -40,34 +40,38 @@ func (s *Set) FindReferences(ids map[uintptr]uint64) map[string]References {
 func (s *Set) canHoldConnection(valueType dwarf.Type) bool {
 	canHold, isKnown := s.holderTypes[valueType]
 	if !isKnown {
-		canHold = reachesConnection(valueType, map[dwarf.Type]bool{})
+		isConnection := func(name string) bool { return strings.HasPrefix(name, libraryPath+".Conn[") }
+		canHold = reachesType(valueType, isConnection, map[dwarf.Type]bool{})
 		s.holderTypes[valueType] = canHold
 	}
 	return canHold
 }
 
-func reachesConnection(valueType dwarf.Type, visited map[dwarf.Type]bool) bool {
+// reachesType is true for an interface too.
+func reachesType(valueType dwarf.Type, selectsType func(name string) bool, visited map[dwarf.Type]bool) bool {
 	if visited[valueType] {
 		return false
 	}
-	visited[valueType] = true
+	if visited[valueType] = true; selectsType(getTypeName(valueType)) {
+		return true
+	}
 	switch valueType := valueType.(type) {
 	case *dwarf.TypedefType:
-		return reachesConnection(valueType.Type, visited)
+		return reachesType(valueType.Type, selectsType, visited)
 	case *dwarf.ArrayType:
-		return reachesConnection(valueType.Type, visited)
+		return reachesType(valueType.Type, selectsType, visited)
 	case *dwarf.PtrType:
-		return reachesConnection(valueType.Type, visited)
+		return reachesType(valueType.Type, selectsType, visited)
 	case *dwarf.StructType:
 		name := valueType.StructName
-		if isInterface(valueType) || strings.HasPrefix(name, libraryPath+".Conn[") {
+		if isInterface(valueType) {
 			return true
 		}
 		if isOpaque(name) {
 			return false
 		}
 		for _, field := range valueType.Field {
-			if reachesConnection(field.Type, visited) {
+			if reachesType(field.Type, selectsType, visited) {
 				return true
 			}
 		}

@@ -14,10 +14,17 @@ const (
 // pendingStatuses are timerWaiting, timerModifiedEarlier and timerModifiedLater, before Go 1.23.
 var pendingStatuses = map[uint32]bool{1: true, 7: true, 8: true}
 
-// CountTimers returns how many calls of time.AfterFunc are pending for each of the application's
-// functions.
-func (s *Set) CountTimers() map[string]int {
-	counts, isAfterFunc := map[uintptr]int{}, map[uintptr]bool{}
+// TimerKind identifies the calls of time.AfterFunc that run the same code.
+type TimerKind struct {
+	Function string
+	// capturedHash covers the functions that Function has captured, as a helper's wrapper does.
+	capturedHash uint64
+}
+
+// CountTimers returns how many calls of time.AfterFunc are pending for the application's functions.
+func (s *Set) CountTimers() map[TimerKind]int {
+	counts, isAfterFunc := map[TimerKind]int{}, map[uintptr]bool{}
+	offsetsByFunction := map[string][]uintptr{}
 	ignoreFaults(func() {
 		timerType, timers := s.listTimers()
 		for _, timer := range timers {
@@ -28,18 +35,24 @@ func (s *Set) CountTimers() map[string]int {
 			if _, isKnown := isAfterFunc[callback]; !isKnown {
 				isAfterFunc[callback] = runtime.FuncForPC(callback).Name() == "time.goFunc"
 			}
-			if isAfterFunc[callback] {
-				counts[readWord(readWord(findFieldAddress(timerType, timer, "arg")+wordBytes))]++
+			if !isAfterFunc[callback] {
+				continue
 			}
+			closure := readWord(findFieldAddress(timerType, timer, "arg") + wordBytes)
+			kind := TimerKind{Function: runtime.FuncForPC(readWord(closure)).Name()}
+			if !IsApplicationName(kind.Function) {
+				continue
+			}
+			if _, isKnown := offsetsByFunction[kind.Function]; !isKnown {
+				offsetsByFunction[kind.Function] = s.closures.listFunctionOffsets(kind.Function)
+			}
+			for _, offset := range offsetsByFunction[kind.Function] {
+				ignoreFaults(func() { kind.capturedHash = mixHash(kind.capturedHash, s.hashFunction(readWord(closure+offset))) })
+			}
+			counts[kind]++
 		}
 	})
-	result := map[string]int{}
-	for function, count := range counts {
-		if name := runtime.FuncForPC(function).Name(); IsApplicationName(name) {
-			result[name] += count
-		}
-	}
-	return result
+	return counts
 }
 
 // listTimers reads the heap of each processor.

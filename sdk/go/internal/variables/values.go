@@ -37,6 +37,7 @@ type Value struct {
 	Number      uint64  `json:",omitempty"`
 	// IsTooLarge means that the value exceeds MaxCost.
 	IsTooLarge bool `json:"-"`
+	IsChannel  bool `json:"-"`
 	address    uintptr
 }
 
@@ -97,15 +98,19 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 		w.addMemory(name, address, size)
 		_, isFlag := valueType.(*dwarf.BoolType)
 		if !isFlag && !isPrivate && size <= wordBytes && valueType.Basic().Name != "uintptr" {
-			w.values[name] = Value{w.values[name].Checksum, size, readNumber(address, size), false, address}
+			w.values[name] = Value{w.values[name].Checksum, size, readNumber(address, size), false, false, address}
 		}
 	case *dwarf.TypedefType:
 		w.addValue(name, valueType.Type, address, depth, isPrivate)
-	case *dwarf.ArrayType:
+	case *dwarf.ArrayType, *dwarf.FuncType:
 		w.addContent(name, variable{valueType, address})
 	case *dwarf.PtrType:
 		target := readWord(address)
 		structType, isStruct := valueType.Type.(*dwarf.StructType)
+		if w.classifyType(valueType.Type) == channelKind && w.readsContent {
+			w.addContent(name, variable{valueType, address})
+			w.values[name+ContentSuffix] = Value{Checksum: w.values[name+ContentSuffix].Checksum, IsChannel: true}
+		}
 		if !isStruct || !mapPattern.MatchString(structType.StructName) {
 			if w.isData(valueType.Type.Common().Name) {
 				w.addBytes(name, strconv.AppendBool(nil, target == 0))
@@ -140,11 +145,25 @@ func (w *valueWalker) addContent(name string, value variable) {
 	if !w.readsContent {
 		return
 	}
-	// A fault leaves this entry, which counts as a change.
-	w.values[name+ContentSuffix] = Value{}
 	hasher := contentHasher{Set: w.Set, remainingCost: MaxCost}
-	checksum := uint32(mixHash(hasher.hashContent(value), 0) >> 32)
-	w.values[name+ContentSuffix] = Value{Checksum: checksum, IsTooLarge: hasher.remainingCost <= 0}
+	hasher.skipsChannels = w.channelNames[name] || w.canHoldConnection(value.valueType)
+	addHash := func(name string, computeHash func() uint64) {
+		// A fault leaves this entry, which counts as a change.
+		w.values[name+ContentSuffix] = Value{}
+		checksum := uint32(mixHash(computeHash(), 0) >> 32)
+		w.values[name+ContentSuffix] = Value{Checksum: checksum, IsTooLarge: hasher.remainingCost <= 0}
+	}
+	elementType, first, length := readElements(value)
+	element, isStruct := removeNames(elementType).(*dwarf.StructType)
+	if !isStruct || !w.isData(element.StructName) || len(element.Field) == 0 || w.channelNames[name] {
+		addHash(name, func() uint64 { return hasher.hashContent(value) })
+		return
+	}
+	for _, field := range element.Field {
+		if !w.Names[field.Name] {
+			addHash(name+"."+field.Name, func() uint64 { return hasher.hashColumn(field, first, length, uintptr(element.Size())) })
+		}
+	}
 }
 
 func (w *valueWalker) recordChannels(name, typeName string) {

@@ -66,6 +66,8 @@ type Set struct {
 	stateAddress, stateBytes uintptr
 	holderTypes              map[dwarf.Type]bool
 	typeKinds                map[dwarf.Type]typeKind
+	closures                 closureReader
+	functionHashes           map[uintptr]uint64
 	// handler keeps the captured variables alive.
 	handler any
 }
@@ -97,7 +99,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	}
 	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
 	s := &Set{Names: ignoredNames, values: map[string]variable{}, holderTypes: map[dwarf.Type]bool{}, handler: handler}
-	s.typeKinds = map[dwarf.Type]typeKind{}
+	s.typeKinds, s.functionHashes = map[dwarf.Type]typeKind{}, map[uintptr]uint64{}
 	if state != nil {
 		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}
@@ -111,6 +113,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 			closures.addLayouts(content)
 		}
 	}
+	s.closures = closures
 	// The second word of an interface is the function value.
 	address := (*[2]uintptr)(unsafe.Pointer(&s.handler))[1]
 	ignoreFaults(func() { closures.addCaptures(s.values, address, maxClosureDepth) })

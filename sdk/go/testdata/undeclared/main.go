@@ -14,6 +14,8 @@ import (
 	"splice"
 )
 
+type lobby struct{ queue chan int }
+
 type product struct {
 	name       string
 	stockCount int
@@ -36,6 +38,12 @@ var (
 	ranking       = []*product{{name: "first"}, {name: "second"}}
 	topics        = map[string]map[net.Conn]bool{}
 	host          string
+	waitingNames  = make(chan string, 2)
+	turns         = make(chan string, 2)
+	started       = make(chan struct{})
+	lobbies       = []lobby{{make(chan int, 1)}}
+	ticks         = time.Tick(time.Millisecond)
+	getPhase      = func() string { return "lobby" }
 	service       *splice.Context
 )
 
@@ -47,6 +55,11 @@ func sendReminder(conn net.Conn) {
 //go:noinline
 func scheduleTimeout(conn net.Conn) {
 	time.AfterFunc(time.Hour, func() { conn.Close() })
+}
+
+//go:noinline
+func scheduleCall(delay time.Duration, function func()) {
+	time.AfterFunc(delay, func() { function() })
 }
 
 func sendHeartbeats(conn net.Conn) {
@@ -75,6 +88,9 @@ func main() {
 	feed, publisher, _ := os.Pipe()
 	viewers := make(chan net.Conn, 1)
 	go relayFeed(feed, viewers)
+	turns <- "ann"
+	turns <- "bob"
+	activationTimerEnd := make(chan struct{})
 	var notes []string
 	addNote := func(note string) { notes = append(notes, note) }
 	server := splice.ConnServer[struct{}]{Split: bufio.ScanLines, LocalVariables: os.Args[2:]}
@@ -101,6 +117,25 @@ func main() {
 				conn.Close()
 			case "sell":
 				products[len(products)-1].stockCount--
+			case "queue":
+				waitingNames <- "ann"
+			case "queue in lobby":
+				lobbies[0].queue <- 1
+			case "queue and take":
+				waitingNames <- "ann"
+				<-waitingNames
+				<-ticks
+			case "pass":
+				turns <- <-turns
+			case "start":
+				close(started)
+			case "play":
+				if getPhase() == "lobby" {
+					getPhase = func() string { return "play" }
+				}
+			case "round":
+				<-activationTimerEnd
+				scheduleCall(time.Hour, func() { conn.Close() })
 			case "connect":
 				isConnected = 1
 			case "open":
@@ -142,6 +177,12 @@ func main() {
 		server.HandleActivate = func(context *splice.Context, info splice.InstanceInfo) error {
 			host, service = info.Host, context
 			scheduleTimeout(nil)
+			scheduleCall(time.Hour, func() {})
+			return nil
+		}
+	case "expired":
+		server.HandleActivate = func(*splice.Context, splice.InstanceInfo) error {
+			scheduleCall(200*time.Millisecond, func() { close(activationTimerEnd) })
 			return nil
 		}
 	}

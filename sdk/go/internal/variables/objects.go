@@ -1,0 +1,142 @@
+package variables
+
+import (
+	"debug/dwarf"
+	"reflect"
+	"strconv"
+	"strings"
+	"unsafe"
+)
+
+// maxPathBytes limits the depth of the search.
+const maxPathBytes = 1024
+
+// ObjectVisitor gets an object's path, such as `main.roles["admin"]*`, which is valid during the call.
+type ObjectVisitor func(path []byte, typeName string, address uintptr)
+
+// VisitObjects visits what the variables reach outside the state, if selectsType accepts its type's name.
+func (s *Set) VisitObjects(selectsType func(string) bool, visit ObjectVisitor) {
+	w := objectWalker{Set: s, selectsType: selectsType, visit: visit, reachingTypes: map[dwarf.Type]bool{}}
+	for name, value := range s.values {
+		if !s.IsIgnored(name) {
+			w.visited, w.remainingCost = map[variable]bool{}, MaxCost
+			ignoreFaults(func() { w.visitValue(append(make([]byte, 0, maxPathBytes), name...), value) })
+		}
+	}
+}
+
+type objectWalker struct {
+	*Set
+	selectsType   func(string) bool
+	visit         ObjectVisitor
+	reachingTypes map[dwarf.Type]bool
+	visited       map[variable]bool
+	remainingCost int
+}
+
+func getTypeName(valueType dwarf.Type) string {
+	if structType, isStruct := valueType.(*dwarf.StructType); isStruct {
+		return structType.StructName
+	}
+	return valueType.Common().Name
+}
+
+func (w *objectWalker) canReachSelection(valueType dwarf.Type) bool {
+	canReach, isKnown := w.reachingTypes[valueType]
+	if !isKnown {
+		canReach = reachesType(valueType, w.selectsType, map[dwarf.Type]bool{})
+		w.reachingTypes[valueType] = canReach
+	}
+	return canReach
+}
+
+func (w *objectWalker) visitValue(path []byte, value variable) {
+	if w.remainingCost--; len(path) > maxPathBytes || w.isInState(value.valueType, value.address) ||
+		!w.canReachSelection(value.valueType) {
+		return
+	}
+	if name := getTypeName(value.valueType); w.selectsType(name) {
+		w.visit(path, name, value.address)
+	}
+	if elementType, first, length := readElements(value); elementType != nil {
+		_, isBasic := removeNames(elementType).(interface{ Basic() *dwarf.BasicType })
+		for index := uintptr(0); !isBasic && index < length && w.remainingCost > 0; index++ {
+			elementPath := append(strconv.AppendUint(append(path, '['), uint64(index), 10), ']')
+			w.visitValue(elementPath, variable{elementType, first + index*uintptr(elementType.Size())})
+		}
+		return
+	}
+	switch valueType := removeNames(value.valueType).(type) {
+	case *dwarf.PtrType:
+		target := variable{valueType.Type, readWord(value.address)}
+		if w.remainingCost -= pointerCost; target.address == 0 || w.remainingCost <= 0 {
+			return
+		}
+		if !w.visited[target] {
+			w.visited[target] = true
+			w.visitValue(append(path, '*'), target)
+		} else if name := getTypeName(target.valueType); w.selectsType(name) {
+			w.visit(append(path, '*'), name, target.address)
+		}
+	case *dwarf.StructType:
+		switch name := valueType.StructName; {
+		case isInterface(valueType):
+			w.visitInterface(path, valueType, value.address)
+		case mapPattern.MatchString(name):
+			mapReader{&w.remainingCost, func(entry []variable) { w.visitEntry(path, entry) }}.readMap(valueType, value.address)
+		case w.isData(name):
+			for _, field := range valueType.Field {
+				if !w.Names[field.Name] {
+					w.visitValue(append(append(path, '.'), field.Name...), variable{field.Type, value.address + uintptr(field.ByteOffset)})
+				}
+			}
+		}
+	}
+}
+
+// visitInterface visits the target of a pointer in an interface, but not its fields.
+func (w *objectWalker) visitInterface(path []byte, interfaceType *dwarf.StructType, address uintptr) {
+	typeAddress, target := readWord(address), readWord(address+wordBytes)
+	if typeAddress == 0 || target == 0 {
+		return
+	}
+	if interfaceType.StructName == "runtime.iface" {
+		typeAddress = readWord(typeAddress + wordBytes)
+	}
+	var sample any
+	*(*uintptr)(unsafe.Pointer(&sample)) = typeAddress
+	if pointerType := reflect.TypeOf(sample); pointerType.Kind() == reflect.Pointer {
+		name := strings.TrimPrefix(pointerType.Elem().PkgPath()+"."+pointerType.Elem().Name(), ".")
+		if w.selectsType(name) && target-w.stateAddress >= w.stateBytes {
+			w.visit(append(path, '*'), name, target)
+		}
+	}
+}
+
+// visitEntry skips an entry unless its key is a string or a number.
+func (w *objectWalker) visitEntry(path []byte, entry []variable) {
+	if slot := entry[0]; len(entry) == 1 {
+		entry = nil
+		for _, field := range removeNames(slot.valueType).(*dwarf.StructType).Field {
+			entry = append(entry, variable{field.Type, slot.address + uintptr(field.ByteOffset)})
+		}
+	}
+	key := entry[0]
+	path = append(path, '[')
+	switch keyType := removeNames(key.valueType).(type) {
+	case interface{ Basic() *dwarf.BasicType }:
+		path = strconv.AppendUint(path, readNumber(key.address, uintptr(keyType.Basic().ByteSize)), 10)
+	case *dwarf.StructType:
+		if !isString(keyType) || readWord(key.address+wordBytes) > maxPathBytes {
+			return
+		}
+		text := make([]byte, readWord(key.address+wordBytes)%(maxPathBytes+1))
+		for index := range text {
+			text[index] = readByte(readWord(key.address) + uintptr(index))
+		}
+		path = strconv.AppendQuote(path, string(text))
+	default:
+		return
+	}
+	w.visitValue(append(path, ']'), entry[1])
+}

@@ -1,0 +1,51 @@
+// A server whose state points to package variables. The first request sets it, and later ones compare it.
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"log"
+	"time"
+	_ "time/tzdata"
+
+	"splice"
+)
+
+type Role struct {
+	Name       string
+	UpdateTime time.Time
+}
+
+var (
+	mutedRole       = &Role{Name: "muted"}
+	guestRole       = Role{Name: "guest"}
+	teams           = []Role{{Name: "red"}, {Name: "red"}}
+	rolesByName     = map[string]*Role{"admin": {Name: "admin"}}
+	ownerRole   any = &Role{Name: "owner"}
+	zone, _         = time.LoadLocation("Europe/Berlin")
+	claims          = map[time.Time]bool{}
+)
+
+func serveClient(conn *splice.Conn[[]*Role]) {
+	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		roles := []*Role{mutedRole, &guestRole, &teams[1], rolesByName["admin"], ownerRole.(*Role), {Name: "muted"}}
+		day := time.Date(2030, 1, 1, 0, 0, 0, 0, zone)
+		if conn.State == nil {
+			conn.State, claims[day] = roles, true
+		}
+		if lines.Text() == "update" {
+			conn.State[0].UpdateTime = day
+		}
+		results := []bool{claims[day], conn.State[5] != mutedRole}
+		for index, role := range roles[:5] {
+			results = append(results, conn.State[index] == role)
+		}
+		fmt.Fprintln(conn, results)
+	}
+}
+
+func main() {
+	if err := (splice.ConnServer[[]*Role]{Split: bufio.ScanLines, Handle: serveClient, State: &claims}).Serve(); err != nil {
+		log.Fatal(err)
+	}
+}
