@@ -31,9 +31,8 @@ pub(crate) fn build_inventory(
     let processes = discovery::find_instances(directory, &listed_ids)?;
     let instance_ids: HashSet<_> = processes.keys().copied().chain(listed_ids).collect();
     let instances = instance_ids.into_iter().map(|instance_id| {
-        let assignment = (assignments.remove(&instance_id)).or_else(|| {
-            load_json(&directory.instance_path(instance_id).join(ASSIGNMENT_FILE_NAME))
-        });
+        let assignment =
+            (assignments.remove(&instance_id)).or_else(|| load_assignment(directory, instance_id));
         // A zombie is found too, until its new parent reaps it.
         let is_live = matches!(processes.get(&instance_id), Some(Some(it)) if !it.has_exited())
             && assignment.as_ref().is_none_or(|it| it.directive == Directive::Run);
@@ -46,6 +45,10 @@ pub(crate) fn build_inventory(
             .or_else(|| load_json(&directory.revocations_path()))
             .unwrap_or_default(),
     })
+}
+
+pub(crate) fn load_assignment(directory: &DataDirectory, id: InstanceId) -> Option<AgentInstance> {
+    load_json(&directory.instance_path(id).join(ASSIGNMENT_FILE_NAME))
 }
 
 /// Keeps the command of a started instance for a later run of the agent.

@@ -1,16 +1,20 @@
 //! Has a host's instances move away before its machine shuts down.
 
 use std::{
-    collections::HashSet,
-    fs::{self, File},
+    collections::{HashMap, HashSet},
+    fs::{self, File, Permissions},
     io,
-    time::{Duration, SystemTime},
+    os::unix::fs::PermissionsExt,
+    time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use rustix::process::{Pid, Signal, kill_process};
-use splice_api::{CONTROL_THREAD_NAME, HEARTBEAT_INTERVAL};
+use rustix::{
+    fs::{Mode, OFlags},
+    process::{Pid, Signal, kill_process},
+};
+use splice_api::{CONTROL_THREAD_NAME, HEARTBEAT_INTERVAL, TERMINATION_FILE_PATH};
 use splice_proto::id::InstanceId;
 use tokio::time::{sleep, timeout};
 
@@ -19,37 +23,123 @@ use crate::{
     descendants::{ExitedInstance, is_descendant},
     directory::DataDirectory,
     discovery,
+    inventory::load_assignment,
     process::{Process, iter_pids},
 };
 
-/// Control avoids the host for this long after `stop_instances` has begun, or until the agent restarts.
+/// Control avoids the host for this long after `stop_instances` has ended, or until the agent restarts.
 const POWER_OFF_PERIOD: Duration = Duration::from_secs(300);
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
+/// SIGTERM starts a holder's termination timeout, so no more may compete for the other hosts.
+const MAX_TERMINATING_INSTANCES: usize = 32;
+/// If no instance exits for this long, none can move, and all the others get SIGTERM too.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(22);
+
+/// An instance whose SDK process has got SIGTERM.
+struct Termination {
+    service_name: String,
+    /// Its `TERMINATION_FILE_PATH`, which the agent removes after the exit.
+    file: Option<File>,
+}
+
+struct Shutdown<'a> {
+    directory: &'a DataDirectory,
+    terminations: HashMap<InstanceId, Termination>,
+    /// The instances that got SIGTERM before they had an SDK process. A wrapper may survive that.
+    starting_ids: HashSet<InstanceId>,
+    lost_services: Vec<String>,
+    last_exit_time: Instant,
+}
 
 /// Sends SIGTERM to each instance, at which a holder asks for its own move, and waits for the exits.
+/// Fails if a holder has exited with its service's state.
 pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
+    splice_node::raise_descriptor_limit();
     let directory = DataDirectory::create(&config.data_directory)?;
-    let _marker = lock_marker(&directory)
+    let marker = lock_marker(&directory)
         .inspect_err(|error| tracing::warn!(%error, "cannot keep new instances off this host"));
     // Control must know of every host that stops now before any of their holders asks for a move.
     sleep(2 * HEARTBEAT_INTERVAL).await;
-    let mut signalled_ids = HashSet::new();
-    loop {
+    let mut shutdown = Shutdown {
+        directory: &directory,
+        terminations: HashMap::new(),
+        starting_ids: HashSet::new(),
+        lost_services: Vec::new(),
+        last_exit_time: Instant::now(),
+    };
+    for scan_index in 0.. {
         let instances = discovery::find_instances(&directory, &HashSet::new())?;
-        let mut processes: Vec<_> =
-            instances.iter().filter_map(|(id, it)| Some((*id, it.as_ref()?))).collect();
+        let processes: HashMap<_, _> = (instances.into_iter())
+            .filter_map(|(id, process)| Some((id, process.filter(|it| !it.has_exited())?)))
+            .collect();
+        shutdown.record_exits(&processes);
         if processes.is_empty() {
-            return Ok(());
-        }
-        let exits = join_all(processes.iter().map(|&(_, process)| process.wait_for_exit()));
-        processes.retain(|(id, _)| signalled_ids.insert(*id));
-        if !processes.is_empty() {
+            break;
+        } else if scan_index == 0 {
             eprintln!("Waiting for {} instances to move or exit", processes.len());
-            signal_instances(&directory, &processes)?;
         }
-        if timeout(SCAN_INTERVAL, exits).await.is_ok() && processes.is_empty() {
+        shutdown.signal_instances(&processes)?;
+        let _ =
+            timeout(SCAN_INTERVAL, join_all(processes.values().map(Process::wait_for_exit))).await;
+    }
+    let _ = marker.and_then(|marker| marker.set_modified(SystemTime::now()));
+    shutdown.lost_services.sort_unstable();
+    ensure!(
+        shutdown.lost_services.is_empty(),
+        "these services did not move, and have lost their state and connections: {}",
+        shutdown.lost_services.join(", ")
+    );
+    Ok(())
+}
+
+impl Shutdown<'_> {
+    fn record_exits(&mut self, processes: &HashMap<InstanceId, Process>) {
+        for (_, exited) in self.terminations.extract_if(|id, _| !processes.contains_key(id)) {
+            self.last_exit_time = Instant::now();
+            if exited.file.is_some_and(|file| file.metadata().is_ok_and(|it| it.len() > 0)) {
+                self.lost_services.push(exited.service_name);
+            }
+        }
+    }
+
+    fn signal_instances(&mut self, processes: &HashMap<InstanceId, Process>) -> Result<()> {
+        let is_stalled = self.last_exit_time.elapsed() >= PROGRESS_TIMEOUT;
+        let max_count = if is_stalled { usize::MAX } else { MAX_TERMINATING_INSTANCES };
+        if self.terminations.len() >= max_count.min(processes.len()) {
             return Ok(());
         }
+        let sdk_pids: Vec<_> = iter_pids()?.filter(|&pid| has_sdk_thread(pid)).collect();
+        for (&instance_id, process) in processes {
+            if self.terminations.len() >= max_count || self.terminations.contains_key(&instance_id)
+            {
+                continue;
+            }
+            let directory = self.directory.instance_path(instance_id);
+            let instance = [ExitedInstance { directory, leader: process.record().clone() }];
+            // A wrapper would exit, which ends the instance, or forward a second signal, which does too.
+            match sdk_pids.iter().find(|&&pid| is_descendant(pid, &instance)) {
+                Some(&pid) => self.terminate_sdk_process(instance_id, pid),
+                None if self.starting_ids.insert(instance_id) => process.terminate_group(),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn terminate_sdk_process(&mut self, instance_id: InstanceId, pid: i32) {
+        let path = self.directory.instance_path(instance_id).join(TERMINATION_FILE_PATH);
+        // The command may run as root, unlike the instance. The directory is private.
+        let creation = File::create_new(&path)
+            .and_then(|it| it.set_permissions(Permissions::from_mode(0o666)));
+        // An interrupted run has sent the signal already, and a second one would end the holder.
+        if !creation.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists) {
+            let _ = Pid::from_raw(pid).map(|pid| kill_process(pid, Signal::TERM));
+        }
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = rustix::fs::open(&path, flags, Mode::empty()).ok().map(File::from);
+        let service_name = load_assignment(self.directory, instance_id)
+            .map_or_else(|| format!("that of instance {instance_id}"), |it| it.service_name);
+        self.terminations.insert(instance_id, Termination { service_name, file });
     }
 }
 
@@ -76,20 +166,6 @@ fn lock_marker(directory: &DataDirectory) -> io::Result<File> {
     marker.lock()?;
     marker.set_modified(SystemTime::now())?;
     Ok(marker)
-}
-
-fn signal_instances(directory: &DataDirectory, processes: &[(InstanceId, &Process)]) -> Result<()> {
-    let sdk_pids: Vec<_> = iter_pids()?.filter(|&pid| has_sdk_thread(pid)).collect();
-    for &(instance_id, process) in processes {
-        let (directory, leader) = (directory.instance_path(instance_id), process.record().clone());
-        let instance = [ExitedInstance { directory, leader }];
-        // A wrapper would exit, which ends the instance, or forward a second signal, which does too.
-        match sdk_pids.iter().find(|&&pid| is_descendant(pid, &instance)) {
-            Some(&pid) => _ = Pid::from_raw(pid).map(|pid| kill_process(pid, Signal::TERM)),
-            None => process.terminate_group(),
-        }
-    }
-    Ok(())
 }
 
 /// Needs neither the agent nor control, which may have stopped already.

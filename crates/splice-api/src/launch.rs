@@ -16,6 +16,11 @@ pub const REPORT_DIRECTORY_NAME: &str = "reports";
 pub const FINISH_FILE_PATH: &str = "reports/finished";
 /// A target or replica has this file until its activation. It is in [`REPORT_DIRECTORY_NAME`].
 pub const STANDBY_FILE_PATH: &str = "reports/standby";
+/// `agent --stop-instances` creates this empty file in [`REPORT_DIRECTORY_NAME`] before its SIGTERM.
+/// The instance gives it a length while its exit would lose its service's state.
+pub const TERMINATION_FILE_PATH: &str = "reports/termination";
+/// How long a holder waits for its move after SIGTERM, unless its options say otherwise.
+pub const DEFAULT_TERMINATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(25);
 /// The name of a thread that only the process with the SDK has, and no wrapper or child of it.
 pub const CONTROL_THREAD_NAME: &str = "splice-control";
 /// The agent writes [`ControlEndpoints`] to this file when they differ from the [`LaunchFile`]'s.

@@ -83,7 +83,7 @@ impl Default for Options {
             memory_budget_bytes: 1 << 30,
             freeze_timeout: Duration::from_secs(1),
             copy_ahead_duration: Duration::from_millis(1500),
-            termination_timeout: Duration::from_secs(25),
+            termination_timeout: splice_api::DEFAULT_TERMINATION_TIMEOUT,
             finish_timeout: Duration::from_secs(60),
             max_batching_delay: Duration::from_millis(5),
             websocket_ping_interval: Duration::from_secs(20),

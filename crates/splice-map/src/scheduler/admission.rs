@@ -7,7 +7,7 @@ use std::{
 
 use rand::Rng;
 use rustc_hash::FxHashSet;
-use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId, OperationKind};
+use splice_api::{AddressPolicy, Move, MoveMode, MovePhase, OperationId, OperationKind};
 use splice_proto::id::{MoveId, ServiceId};
 
 use super::{
@@ -34,8 +34,8 @@ const MIN_QUEUE_TIMEOUT_TO_PACING_RATIO: u64 = 3;
 const MAX_RATE_PERCENT: u64 = 125;
 /// A move of the policy waits this long for room on another host, or a quarter of a short interval.
 const POLICY_TARGET_TIMEOUT_MS: u64 = 5_000;
-/// After this wait for a host's budget, a terminating holder displaces a target that is not ready.
-const PREEMPTION_DELAY_MS: u64 = 5_000;
+/// After this wait, the move of a terminating holder exceeds every budget.
+const MAX_TERMINATING_WAIT_MS: u64 = 2_000;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
 /// Returns `false` if nothing was due, in which case no host was visited.
@@ -69,7 +69,8 @@ pub(super) fn plan_admissions(
         decisions,
     };
     let max_blocked_count = if should_scan { usize::MAX } else { MAX_BLOCKED_MOVES };
-    admission.admit_moves(max_blocked_count, true);
+    admission.admit_moves(max_blocked_count, Some(&|record| record.departure.is_some()));
+    admission.admit_overdue_departures(max_blocked_count);
     admission.capacity.count_stalled_launches(true);
     for service in launches {
         if !admission.capacity.has_candidates() {
@@ -84,14 +85,13 @@ pub(super) fn plan_admissions(
             service.iter_admissible_moves().any(|record| record.due_at_ms <= now_ms)
         });
     admission.plan_replicas(staying.into_iter(), should_scan);
-    admission.admit_moves(max_blocked_count, false);
+    admission.admit_moves(max_blocked_count, None);
     let admitted: FxHashSet<_> = admission.iter_admitted().map(MoveRecord::id).collect();
     let is_waiting =
         |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
         admission.scan_queued_moves(&admitted);
-        admission.preempt_stalled_move();
         if admitted.is_empty() {
             admission.evict_blocking_replica();
         }
@@ -157,43 +157,21 @@ impl<'a> MovePlanner<'a, '_> {
         self.decisions.extend(eviction);
     }
 
-    /// Ends one attempt whose target is not ready, if a terminating holder needs its budget.
-    fn preempt_stalled_move(&mut self) -> Option<()> {
+    /// Admits the moves whose holders would exit while they wait for a budget.
+    fn admit_overdue_departures(&mut self, max_blocked_count: usize) {
         let observation @ Observation { map, .. } = self.observation;
-        let is_overdue = |time_ms| !observation.is_recent(time_ms, PREEMPTION_DELAY_MS);
-        let single_queues = map.index.queues.iter().take_while(|((id, _), _)| id.is_none());
-        let blocked_hosts: FxHashSet<_> = single_queues
-            .filter_map(|((_, source_host), queue)| {
-                let (service, record) =
-                    (queue.iter().take_while(|((due_at_ms, _), _)| is_overdue(*due_at_ms)))
-                        .filter(|(_, service_id)| !self.admitted_services.contains(service_id))
-                        .filter_map(|&((_, move_id), _)| map.find_move(move_id))
-                        .find(|(_, record)| record.is_terminating())?;
-                let result = self.capacity.check_queue(None, source_host);
-                match result.and_then(|()| self.select_hosts(service, record, source_host)) {
-                    Err(Blocker::HostBudget(host) | Blocker::TransferBudget(host)) => Some(host),
-                    _ => None,
-                }
-            })
-            .collect();
-        let (service, target) = (map.iter_in_transition())
-            .filter(|service| service.get_active_move().is_some())
-            .filter(|service| !service.moves.iter().any(MoveRecord::is_terminating))
-            .filter_map(|service| Some((service, service.get_successor()?)))
-            .find(|(service, target)| {
-                let mut instances = service.get_holder().into_iter().chain([*target]);
-                target.pid.is_none()
-                    && is_overdue(target.launched_at_ms)
-                    && instances.any(|it| blocked_hosts.contains(it.host.as_str()))
-            })?;
-        let reason = format!(
-            "the instance on host {} was not ready in {PREEMPTION_DELAY_MS} ms, and a holder that \
-             got SIGTERM needed its budget",
-            target.host
-        );
-        let epoch = target.first_placement.epoch;
-        self.decisions.push(Decision::AbandonTarget { service_id: service.id(), epoch, reason });
-        Some(())
+        let is_overdue = |record: &MoveRecord| {
+            record.is_terminating()
+                && !observation.is_recent(record.status.requested_at_ms, MAX_TERMINATING_WAIT_MS)
+        };
+        let mut single_moves = (map.index.queues.iter().take_while(|((id, _), _)| id.is_none()))
+            .flat_map(|(_, queue)| queue)
+            .filter_map(|&((_, move_id), _)| map.find_move(move_id));
+        if single_moves.any(|(_, record)| is_overdue(record)) {
+            self.capacity.set_budgets_ignored(true);
+            self.admit_moves(max_blocked_count, Some(&is_overdue));
+            self.capacity.set_budgets_ignored(false);
+        }
     }
 
     /// Turns a move of the policy into a readdress if no other host can take its service.
@@ -207,7 +185,7 @@ impl<'a> MovePlanner<'a, '_> {
         let cluster = &self.observation.map.cluster;
         let operation = cluster.operations.get(&record.status.operation_id?)?;
         let timeout_ms = match blocker {
-            NoHost | Shutdown(_) => 0,
+            NoHost | Shutdown(_) | PowerOff(_) => 0,
             Address(_) | InstanceLimit(_) | Memory(_) => {
                 POLICY_TARGET_TIMEOUT_MS.min(cluster.policy.policy.as_ref()?.interval_ms / 4)
             }
@@ -226,13 +204,18 @@ impl<'a> MovePlanner<'a, '_> {
     }
 
     /// Merges the queues lazily, and drops a whole queue once a budget that it shares is used up.
-    fn admit_moves(&mut self, max_blocked_count: usize, only_departures: bool) {
+    /// With `filter`, it admits only the single moves that match.
+    fn admit_moves(
+        &mut self,
+        max_blocked_count: usize,
+        filter: Option<&dyn Fn(&MoveRecord) -> bool>,
+    ) {
         let Observation { map, now_ms, .. } = self.observation;
         let mut queues: Vec<_> = map
             .index
             .queues
             .iter()
-            .take_while(|(key, _)| !only_departures || key.0.is_none())
+            .take_while(|(key, _)| filter.is_none() || key.0.is_none())
             .map(|(key, queue)| (key, queue.iter()))
             .collect();
         let queue_count = queues.len();
@@ -253,7 +236,7 @@ impl<'a> MovePlanner<'a, '_> {
             }
             let service = &map.services[&service_id];
             let record = (service.find_admissible_move(move_id, &map.cluster))
-                .filter(|it| !only_departures || it.departure.is_some())
+                .filter(|it| filter.is_none_or(|is_match| is_match(it)))
                 .filter(|_| !self.admitted_services.contains(&service_id));
             let Some(record) = record else {
                 blocked_count += 1;
@@ -295,6 +278,15 @@ impl<'a> MovePlanner<'a, '_> {
         source_host: &'a str,
     ) -> Result<(&'a str, Option<&'a str>), Blocker<'a>> {
         let host = self.select_host(service, record, source_host)?;
+        // A single move that has never waited or failed was requested after the host's shutdown.
+        let Move { operation_id, attempt_count, waiting_for, .. } = &record.status;
+        let accepts_power_off = record.departure.is_some()
+            || record.request.mode == MoveMode::Readdress
+            || (operation_id.is_none() && *attempt_count == 0 && waiting_for.is_none());
+        require(
+            accepts_power_off || !self.observation.expects_power_off(host),
+            Blocker::PowerOff(host),
+        )?;
         Ok((host, self.capacity.select_next_replica_host(service, record, host)?))
     }
 
@@ -326,6 +318,7 @@ impl<'a> MovePlanner<'a, '_> {
             && record.failed_hosts.is_empty()
             && let Some(previous) = &service.previous_holder
             && previous.host != source_host
+            && !self.observation.expects_power_off(&previous.host)
             && let Ok(host) = self.capacity.check_target(&previous.host, state_bytes)
         {
             return Ok(host);
@@ -335,7 +328,12 @@ impl<'a> MovePlanner<'a, '_> {
         {
             return Ok(host);
         }
-        self.capacity.select_target(service, Some(source_host), &record.failed_hosts, state_bytes)
+        // A terminating holder has no time to repeat a start that has failed in another move.
+        let failed_hosts = match record.is_terminating() && record.failed_hosts.is_empty() {
+            true => &service.recovery.start_failure_hosts,
+            false => &record.failed_hosts,
+        };
+        self.capacity.select_target(service, Some(source_host), failed_hosts, state_bytes)
     }
 
     fn check_pacing(&self, record: &MoveRecord) -> Result<(), Blocker<'a>> {
@@ -365,7 +363,8 @@ impl<'a> MovePlanner<'a, '_> {
     fn check_gateways(&self, group: &'a str, record: &MoveRecord) -> Result<(), Blocker<'a>> {
         let Observation { config, now_ms, .. } = self.observation;
         let move_count = self.capacity.get_group_move_count(group);
-        require(move_count < config.max_moves_per_gateway.get(), Blocker::GroupBudget(group))?;
+        let is_within_budget = move_count < config.max_moves_per_gateway.get();
+        self.capacity.check_budget(is_within_budget, Blocker::GroupBudget(group))?;
         if record.request.force || now_ms - record.due_at_ms >= config.max_pressure_delay_ms {
             return Ok(());
         }

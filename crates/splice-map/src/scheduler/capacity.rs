@@ -55,6 +55,8 @@ pub(super) enum Blocker<'a> {
     Cordon(&'a str),
     #[error("host {0} to finish `agent --stop-instances`")]
     Shutdown(&'a str),
+    #[error("host {0} to restart its agent after `agent --stop-instances`")]
+    PowerOff(&'a str),
     #[error("a free address in the pool of host {0}")]
     Address(&'a str),
     #[error("fewer than max_instances instances on host {0}")]
@@ -83,6 +85,7 @@ pub(super) struct Capacity<'a> {
     free_addresses: FxHashMap<AddressPool, u64>,
     active_move_count: u32,
     counts_stalled_launches: bool,
+    ignores_budgets: bool,
     group_move_counts: FxHashMap<&'a str, u32>,
     operation_move_counts: FxHashMap<OperationId, u32>,
     /// The operations with a source that is about to free its capacity.
@@ -140,6 +143,7 @@ impl<'a> Capacity<'a> {
             free_addresses: FxHashMap::default(),
             active_move_count: 0,
             counts_stalled_launches: false,
+            ignores_budgets: false,
             group_move_counts: FxHashMap::default(),
             operation_move_counts: FxHashMap::default(),
             retiring_operations: BTreeSet::new(),
@@ -187,6 +191,20 @@ impl<'a> Capacity<'a> {
         }
     }
 
+    /// Sets whether moves may exceed the budgets. The hosts' resources still limit them.
+    pub fn set_budgets_ignored(&mut self, should_ignore: bool) {
+        self.ignores_budgets = should_ignore;
+        self.rank_candidates();
+    }
+
+    pub fn check_budget(
+        &self,
+        is_within_budget: bool,
+        blocker: Blocker<'a>,
+    ) -> Result<(), Blocker<'a>> {
+        require(is_within_budget || self.ignores_budgets, blocker)
+    }
+
     fn rank_candidates(&mut self) {
         self.candidates = (self.hosts.iter().enumerate())
             .filter(|(_, host)| self.check_arrival(host, 0).is_ok())
@@ -205,7 +223,10 @@ impl<'a> Capacity<'a> {
         source_host: &'a str,
     ) -> Result<(), Blocker<'a>> {
         let Observation { config, map, .. } = self.observation;
-        require(self.active_move_count < config.max_active_moves.get(), Blocker::FleetBudget)?;
+        self.check_budget(
+            self.active_move_count < config.max_active_moves.get(),
+            Blocker::FleetBudget,
+        )?;
         if let Some(operation) = operation_id.and_then(|id| map.cluster.operations.get(&id))
             && let Some(limit) = operation.max_concurrent_moves
         {
@@ -213,7 +234,10 @@ impl<'a> Capacity<'a> {
             require(count.is_none_or(|&count| count < limit), Blocker::OperationBudget)?;
         }
         let outgoing_count = self.get_host(source_host)?.outgoing_count;
-        require(outgoing_count < config.max_moves_per_host.get(), Blocker::HostBudget(source_host))
+        self.check_budget(
+            outgoing_count < config.max_moves_per_host.get(),
+            Blocker::HostBudget(source_host),
+        )
     }
 
     pub fn get_group_move_count(&self, group: &str) -> u32 {
@@ -376,7 +400,10 @@ impl<'a> Capacity<'a> {
         self.check_resources(host, state_bytes)?;
         let ignored_count =
             if self.counts_stalled_launches { 0 } else { host.stalled_launch_count };
-        require(host.incoming_count - ignored_count < max_moves, Blocker::HostBudget(host.name))?;
+        self.check_budget(
+            host.incoming_count - ignored_count < max_moves,
+            Blocker::HostBudget(host.name),
+        )?;
         self.check_transfer(host, state_bytes)
     }
 
@@ -397,7 +424,10 @@ impl<'a> Capacity<'a> {
     fn check_transfer(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
         let max_bytes = self.observation.config.max_transfer_bytes_per_host;
         let is_within_budget = host.transfer_bytes.saturating_add(state_bytes) <= max_bytes;
-        require(host.transfer_bytes == 0 || is_within_budget, Blocker::TransferBudget(host.name))
+        self.check_budget(
+            host.transfer_bytes == 0 || is_within_budget,
+            Blocker::TransferBudget(host.name),
+        )
     }
 
     fn reserve_address(&mut self, name: &str, instance_count: u32) {

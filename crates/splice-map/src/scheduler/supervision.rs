@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use splice_api::MovePhase;
+use splice_api::{DEFAULT_TERMINATION_TIMEOUT, MovePhase};
 use splice_proto::id::MapVersion;
 
 use super::Observation;
@@ -15,6 +15,12 @@ use crate::{
 
 /// Extended redirects leave this many addresses of a pool, for a target and its replica.
 const MIN_FREE_ADDRESS_COUNT: u64 = 2;
+/// The last retry of a terminating holder may start this much slower than the holder did.
+const RETRY_START_MARGIN_MS: u64 = 6_000;
+/// A target that starts this much slower than the holder did may be hung.
+const HUNG_START_MARGIN_MS: u64 = 3_000;
+/// The time that a terminating holder needs after the start of its target.
+const HANDOVER_DURATION_MS: u64 = 1_000;
 
 impl Observation<'_> {
     /// Records changes in the liveness of hosts.
@@ -128,7 +134,8 @@ impl Observation<'_> {
             }
             MovePhase::Starting => {
                 let host = &status.target.as_ref()?.host;
-                self.find_start_failure(service, host, status.admitted_at_ms?)?
+                (self.find_start_failure(service, host, status.admitted_at_ms?))
+                    .or_else(|| self.find_shutdown_conflict(service))?
             }
             MovePhase::Granted if !service.route.pending?.cancel_requested => {
                 let timeout_ms = self.config.grant_timeout_ms;
@@ -157,6 +164,33 @@ impl Observation<'_> {
             _ => return None,
         };
         Some(Decision::AbandonTarget { service_id: service.id(), epoch, reason })
+    }
+
+    /// Returns why the shutdown of its own host or of the holder cannot wait for a starting target.
+    fn find_shutdown_conflict(&self, service: &ServiceRecord) -> Option<String> {
+        let target =
+            service.get_successor().filter(|it| service.has_agent() && it.pid.is_none())?;
+        let host = &target.host;
+        if self.get_host_load(host).is_some_and(|load| load.is_stopping_instances) {
+            return Some(format!("host {host} is stopping its instances"));
+        }
+        let departure =
+            service.moves.iter().find(|it| it.is_terminating() && it.status.outcome.is_none())?;
+        let exit_at_ms =
+            departure.status.requested_at_ms + DEFAULT_TERMINATION_TIMEOUT.as_millis() as u64;
+        // A slow target keeps its chance for as long as possible, and for good if no retry fits.
+        let start_ms = service.get_holder()?.start_duration_ms?;
+        let retry_at_ms = exit_at_ms.saturating_sub(start_ms + RETRY_START_MARGIN_MS);
+        let last_retry_at_ms = exit_at_ms.saturating_sub(start_ms + HANDOVER_DURATION_MS);
+        let elapsed_ms = self.now_ms.saturating_sub(target.launched_at_ms);
+        let is_hung = target.launched_at_ms < retry_at_ms
+            && self.has_elapsed(target.launched_at_ms, start_ms + HUNG_START_MARGIN_MS);
+        (is_hung && (retry_at_ms..last_retry_at_ms).contains(&self.now_ms)).then(|| {
+            format!(
+                "the instance on host {host} was not ready in {elapsed_ms} ms, and the holder got \
+                 SIGTERM"
+            )
+        })
     }
 
     /// Returns whether neither the source of `record` nor its agent has been heard for as long as a

@@ -265,6 +265,10 @@ fn policy_moves_each_service_once_a_round_at_its_own_offset() {
         let mut moves = fleet.map.list_moves(&query);
         moves.sort_by_key(|status| status.admitted_at_ms);
         assert!(moves[9].admitted_at_ms.unwrap() - moves[0].admitted_at_ms.unwrap() > 3_000);
+        let times_ms: Vec<_> = moves.iter().filter_map(|status| status.admitted_at_ms).collect();
+        let gaps_ms: BTreeSet<_> = times_ms.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        // The offsets differ, and are not evenly spaced. Two may fall into one tick.
+        assert!(BTreeSet::from_iter(&times_ms).len() >= 9 && gaps_ms.len() >= 5, "{times_ms:?}");
         orders.insert(moves.into_iter().map(|status| status.service).collect::<Vec<_>>());
     }
     assert_eq!(orders.len(), 1);

@@ -1,9 +1,15 @@
 //! The move of a holder that got SIGTERM, and evacuations, beside other work.
 
+use std::collections::BTreeMap;
+
 use splice_api::*;
-use splice_map::Command;
+use splice_map::{Command, SchedulerConfig};
+use splice_proto::id::InstanceId;
 
 use crate::{fleet::*, revisions::*, rollouts::*};
+
+/// The default `termination_timeout`, less the time for a handover.
+const TERMINATION_TIMEOUT_MS: u64 = 24_000;
 
 impl Fleet {
     fn terminate_holder(&mut self, name: &str) {
@@ -20,6 +26,27 @@ impl Fleet {
                 }
             }
         }
+    }
+
+    /// Runs while each new instance needs the time that `get_start_ms` gives for its id.
+    fn run_with_slow_starts(&mut self, duration_ms: u64, get_start_ms: impl Fn(InstanceId) -> u64) {
+        let mut launch_times_ms = BTreeMap::new();
+        for _ in 0..duration_ms / TICK_MS {
+            self.tick();
+            for (host, it) in self.list_instances() {
+                let launch_time_ms = *launch_times_ms.entry(it.instance_id).or_insert(self.now_ms);
+                let is_starting = it.pid.is_none() && it.directive == Directive::Run;
+                if !is_starting || self.now_ms - launch_time_ms >= get_start_ms(it.instance_id) {
+                    self.step_instance(&host, &it);
+                }
+            }
+        }
+    }
+
+    fn set_shutdown_state(&mut self, host: &str, is_stopping_instances: bool) {
+        let load =
+            AgentHeartbeat { is_stopping_instances, expects_power_off: true, ..Default::default() };
+        self.host_loads.insert(host.to_owned(), load);
     }
 
     fn count_holders_on(&self, host: &str) -> usize {
@@ -78,6 +105,127 @@ fn hung_targets_do_not_outlast_a_terminating_holder() {
 }
 
 #[test]
+fn no_budget_outlasts_a_terminating_holder() {
+    for (host_count, state_bytes) in [(4, 0), (2, 0), (4, 600 << 20)] {
+        let mut fleet = Fleet::with_hosts(host_count, SchedulerConfig::default());
+        fleet.state_bytes = state_bytes;
+        fleet.create_services(40, Some("h1"));
+        for index in 0..40 {
+            let to = Some("h0".to_owned());
+            fleet.run_move(MoveRequest { to, ..build_move(&format!("s{index}")) });
+        }
+        (0..40).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
+        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| 7_000);
+        assert_eq!(fleet.count_holders_on("h0"), 0, "{host_count} hosts, {state_bytes} bytes");
+    }
+}
+
+#[test]
+fn terminating_holder_ends_no_move_of_another_service() {
+    let mut fleet = Fleet::with_programs(9, Some("h0"));
+    let ids: Vec<_> = (0..8).map(|it| fleet.request_move(build_move(&format!("s{it}")))).collect();
+    fleet.tick();
+    fleet.terminate_holder("s8");
+    fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| 12_000);
+    assert_eq!(fleet.count_holders_on("h0"), 0);
+    assert!(ids.into_iter().all(|id| fleet.get_move(id).attempt_count == 1));
+}
+
+#[test]
+fn hung_target_of_a_terminating_holder_is_replaced_in_time() {
+    for (start_ms, is_move_in_flight) in [(0, false), (0, true), (7_000, false), (7_000, true)] {
+        let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+        fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
+        fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
+        let source_host = fleet.get_holder("s0").host;
+        fleet.set_shutdown_state(&source_host, true);
+        if is_move_in_flight {
+            fleet.request_move(build_move("s0"));
+            fleet.tick();
+        }
+        fleet.terminate_holder("s0");
+        fleet.tick();
+        let hung_id = fleet.get_service("s0").target.unwrap().instance_id;
+        let get_start_ms = |id| if id == hung_id { u64::MAX } else { start_ms };
+        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
+        assert_eq!(fleet.count_holders_on(&source_host), 0, "{start_ms} {is_move_in_flight}");
+    }
+}
+
+#[test]
+fn terminating_holder_avoids_the_host_on_which_another_move_hung() {
+    let mut fleet = Fleet::with_service();
+    let spec = ServiceSpec { host: Some("h1".to_owned()), ..build_spec("s1", "tcp://0.0.0.0:2") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    fleet.run_until_idle();
+    fleet.request_move(MoveRequest { to: Some("h1".to_owned()), ..build_move("s0") });
+    fleet.tick();
+    fleet.terminate_holder("s0");
+    fleet.tick_for(20_000);
+    assert_eq!(fleet.get_service("s0").target.unwrap().host, "h2");
+}
+
+#[test]
+fn slow_target_of_a_terminating_holder_is_kept() {
+    for (first_start_ms, start_ms) in [(0, 17_000), (9_000, 11_000), (15_000, 23_000)] {
+        let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+        fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
+        fleet.run_with_slow_starts(first_start_ms + 500, |_| first_start_ms);
+        let source_host = fleet.get_holder("s0").host;
+        fleet.terminate_holder("s0");
+        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| start_ms);
+        assert_eq!(fleet.count_holders_on(&source_host), 0, "{first_start_ms} {start_ms}");
+    }
+}
+
+#[test]
+fn no_operation_moves_a_service_onto_a_stopped_host() {
+    for command in [None, Some(build_reshuffle()), Some(build_evacuation())] {
+        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+        fleet.create_services(3, Some("h0"));
+        fleet.set_shutdown_state("h1", false);
+        let (has_policy, epoch) = (command.is_none(), fleet.get_service("s0").epoch);
+        match command {
+            Some(command) => drop(fleet.start_operation(command)),
+            None => fleet.set_policy(2_000),
+        }
+        for _ in 0..100 {
+            fleet.step();
+            assert_eq!(fleet.count_holders_on("h1"), 0);
+        }
+        assert_eq!(fleet.get_service("s0").epoch > epoch, has_policy);
+        fleet.host_loads.clear();
+        assert!((0..100).any(|_| {
+            fleet.step();
+            fleet.count_holders_on("h1") > 0
+        }));
+    }
+}
+
+#[test]
+fn address_policy_return_avoids_a_stopped_host() {
+    let mut fleet = Fleet::with_service();
+    fleet.run_move(build_move("s0"));
+    fleet.set_shutdown_state("h0", false);
+    let status = fleet.run_move(MoveRequest { address: AddressPolicy::Return, ..build_move("s0") });
+    assert_eq!((status.outcome, fleet.count_holders_on("h0")), (Some(MoveOutcome::Completed), 0));
+}
+
+#[test]
+fn move_from_before_a_shutdown_stays_off_its_host() {
+    let mut fleet = Fleet::with_service();
+    let request = MoveRequest { to: Some("h1".to_owned()), ..build_move("s0") };
+    let move_id = fleet.request_move(request.clone());
+    fleet.tick();
+    fleet.set_shutdown_state("h1", true);
+    fleet.run_for(1_000);
+    fleet.set_shutdown_state("h1", false);
+    fleet.run_until_idle();
+    assert_contains(fleet.get_move(move_id).reason, "host h1 to restart its agent");
+    assert_eq!(fleet.run_move(request).outcome, Some(MoveOutcome::Completed));
+}
+
+#[test]
 fn retry_of_a_terminating_holder_is_forced() {
     let mut fleet = Fleet::with_service();
     let source = fleet.get_holder("s0").instance_id;
@@ -96,9 +244,7 @@ fn retry_of_a_terminating_holder_is_forced() {
 fn stopping_host_gets_no_service_and_stopped_host_is_the_last_choice() {
     let mut fleet = Fleet::with_programs(6, Some("h0"));
     for (host, is_stopping_instances) in [("h0", true), ("h1", true), ("h2", false)] {
-        let load =
-            AgentHeartbeat { is_stopping_instances, expects_power_off: true, ..Default::default() };
-        fleet.host_loads.insert(host.to_owned(), load);
+        fleet.set_shutdown_state(host, is_stopping_instances);
     }
     for expected_host in ["h3", "h2"] {
         (0..6).for_each(|index| fleet.terminate_holder(&format!("s{index}")));

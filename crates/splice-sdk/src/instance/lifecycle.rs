@@ -89,6 +89,13 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.advance_termination(driver);
     }
 
+    /// Returns whether the instance holds a running service that no replica can continue.
+    pub fn has_only_copy(&self) -> bool {
+        self.context.is_active()
+            && !self.context.is_finishing()
+            && !(self.is_gated() && self.replication.is_in_sync)
+    }
+
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.
     pub fn exit_reason(&self) -> Option<StopReason> {
         self.lifecycle.exit_reason

@@ -74,6 +74,8 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
         true => Ok(StopReason::Terminated),
         false => event_loop.run_until_exit(&mut instance),
     };
+    let is_planned_exit = outcome.as_ref().is_ok_and(|it| *it != StopReason::Terminated);
+    super::launch::update_termination_file(!is_planned_exit && instance.has_only_copy());
     event_loop.stop_probes();
     let EventLoop { mut control, acceptor, .. } = event_loop;
     instance.shut_down(*outcome.as_ref().unwrap_or(&StopReason::Terminated), || {
@@ -115,7 +117,10 @@ impl EventLoop {
             {
                 match event {
                     ControlEvent::View(view) => instance.handle_view(&view, self),
-                    ControlEvent::Terminate => instance.handle_sigterm(self.termination, self),
+                    ControlEvent::Terminate => {
+                        super::launch::update_termination_file(instance.has_only_copy());
+                        instance.handle_sigterm(self.termination, self);
+                    }
                 }
             }
             if let Some(reason) = instance.exit_reason() {

@@ -1,0 +1,66 @@
+"""What `agent --stop-instances` signals, and what its exit status says."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
+
+
+def create_service(cluster: Cluster, name: str, *arguments: str) -> None:
+    listen = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
+    cluster.run_command("service", "create", name, listen, "--host=host-1", *arguments)
+
+
+def build_stop_arguments(cluster: Cluster, host: str) -> list[str]:
+    return ["agent", f"--config={cluster.get_node(host).config_file}", "--stop-instances"]
+
+
+def test_exit_status_names_the_lost_services(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        create_service(cluster, "movable", "--", *LEDGER_COMMAND)
+        port = cluster.allocate_port()
+        command = [str(SPLICE_BINARY), "sidecar", f"--forward=127.0.0.1:{port}", "--"]
+        command += [sys.executable, "-m", "http.server", "--bind=127.0.0.1", str(port)]
+        create_service(cluster, "unmovable", "--", *command)
+        result = run_splice(*build_stop_arguments(cluster, "host-1"), check=False)
+        assert result.returncode == 1
+        assert "lost their state and connections: unmovable" in result.stderr
+        assert cluster.run_json("service", "get", "movable")["generation"] == 1
+
+
+def test_instance_that_survives_a_signal_in_its_start_gets_another(tmp_path: Path) -> None:
+    trap_file, signal_file = tmp_path / "trap", tmp_path / "signal"
+    script = f"""
+        trap 'touch {signal_file}' TERM
+        if mkdir {trap_file}; then until [ -e {signal_file} ]; do sleep 0.05; done; fi
+        "$@" & while kill -0 $!; do wait $!; done
+    """
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        command = ["bash", "-c", script, "bash", *LEDGER_COMMAND]
+        create_service(cluster, "late", "--no-wait", "--", *command)
+        wait_until(trap_file.exists, "the wrapper's trap")
+        run_splice(*build_stop_arguments(cluster, "host-1"))
+        assert signal_file.exists()
+
+        def get_host() -> str | None:
+            return (cluster.run_json("service", "get", "late").get("holder") or {}).get("host")
+
+        wait_until(lambda: get_host() == "host-2", "the holder on host-2")
+
+
+def test_repeated_command_sends_no_second_signal(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        create_service(cluster, "waiting", "--", *LEDGER_COMMAND)
+        cluster.run_command("host", "cordon", "host-2")
+        command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
+        with subprocess.Popen(command) as first:
+            wait_until(lambda: cluster.run_json("moves", "list"), "the holder's request")
+            first.kill()
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as second:
+            assert second.stderr
+            assert "Waiting for 1 instances" in second.stderr.readline()
+            cluster.run_command("host", "uncordon", "host-2")
+            second.communicate()
+        service = cluster.run_json("service", "get", "waiting")
+        assert (second.returncode, service["generation"]) == (0, 1)
