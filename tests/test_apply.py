@@ -55,6 +55,8 @@ def test_apply_waits_no_longer_for_a_broken_command(cluster: Cluster, tmp_path: 
     result = cluster.run_command("apply", "-f", str(tmp_path), "--wait", check=False)
     assert result.returncode == 1
     assert "no-such-program" in result.stderr
+    result = cluster.run_command("apply", "-f", str(tmp_path), "--wait", "--json", check=False)
+    assert "no-such-program" in json.loads(result.stdout)["message"]
 
 
 def test_fleet_that_shares_an_anchor_is_applied_in_one_commit(

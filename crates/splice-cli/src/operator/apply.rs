@@ -41,12 +41,15 @@ pub async fn run_command(session: &Session, arguments: ApplyArguments) -> Result
         bail!("service {:?}: the name of an environment variable contains '='", spec.name);
     }
     let result = session.client.post(path::SERVICE_BATCHES).json(&request).send().await?;
-    session.output.print(&result, |result| format_result(result, dry_run))?;
+    // The one JSON document must be the error, if the wait fails.
+    if !session.output.is_json {
+        session.output.print(&result, |result| format_result(result, dry_run))?;
+    }
     if wait {
         let names = request.services.into_iter().map(|spec| spec.name).collect();
         session.wait_until(async || poll_services(session, &names).await).await?;
     }
-    Ok(())
+    session.output.print_if_json(&result)
 }
 
 async fn poll_services(session: &Session, names: &BTreeSet<String>) -> Result<Progress<()>> {

@@ -56,7 +56,10 @@ fn list_files(path: &Path) -> io::Result<Vec<PathBuf>> {
             continue;
         }
         let file = entry?.into_path();
-        if file.is_file() && is_manifest(&file) {
+        // In archives and on shared drives, macOS stores the attributes of NAME as `._NAME`.
+        let is_metadata =
+            file.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"._"));
+        if file.is_file() && is_manifest(&file) && !is_metadata {
             files.push(file);
         }
     }
@@ -217,6 +220,14 @@ mod tests {
             std::os::unix::fs::symlink("missing", root.path().join(link)).unwrap();
             assert_eq!(read_manifests(root.path()).ok().map(|it| it.len()), expected, "{link}");
         }
+    }
+
+    #[test]
+    fn metadata_file_of_macos_is_no_manifest() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join("a.yaml"), YAML).unwrap();
+        std::fs::write(root.path().join("._a.yaml"), b"\0\x05\x16\x07Mac OS X\xff").unwrap();
+        assert_eq!(read_manifests(root.path()).unwrap().len(), 1);
     }
 
     #[test]
