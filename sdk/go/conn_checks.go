@@ -164,6 +164,8 @@ func (t *connTable[_]) compareWithSource() (losses []loss) {
 		return nil
 	}
 	c.hasExpectation = false
+	// A restart that has not ended is reset too.
+	c.variables.expected.HasInterruptedHandlers = c.variables.expected.HasInterruptedHandlers || t.busyCount > 0
 	var missingWork []loss
 	t.waitForRebuild(func() bool {
 		losses, missingWork = c.variables.findLosses(t.listAddresses()), t.findMissingWork()
