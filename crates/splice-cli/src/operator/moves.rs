@@ -150,7 +150,13 @@ async fn request_move(
     print_outcome(session, &finished.await?, MoveOutcome::Completed)
 }
 
-async fn wait_for_move(session: &Session, move_id: MoveId) -> Result<Move> {
+/// Lists the newest moves of the service `name`, oldest first.
+pub async fn list_recent_moves(session: &Session, name: &str) -> Result<Vec<Move>> {
+    let query = MoveQuery { service: Some(name.to_owned()), limit: Some(32), ..Default::default() };
+    Ok(session.client.get(path::MOVES).query(&query).send().await?)
+}
+
+pub async fn wait_for_move(session: &Session, move_id: MoveId) -> Result<Move> {
     let request = session.client.get(fill_parameter(path::MOVE, move_id)).wait(LONG_POLL_WAIT);
     let mut progress = ProgressReporter::new();
     let poll = async || {
@@ -170,7 +176,7 @@ fn print_outcome(session: &Session, status: &Move, expected: MoveOutcome) -> Res
     session.output.print(status, format_move)
 }
 
-fn format_move(status: &Move) -> String {
+pub fn format_move(status: &Move) -> String {
     let Move { move_id, service, source, target, .. } = status;
     let (mode, state) = (format_variant(status.mode), format_state(status));
     let mut text = format!("{mode} {move_id} of service {service}: {state}");

@@ -6,15 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use splice_api::{
     Committed, CreatedService, ErrorCode, Gateway, Instance, JoinToken, JoinTokenRequest,
-    ListenUrl, RestartQuery, Service, ServiceRevision, ServiceSpec, ServiceUpdate,
+    ListenUrl, MoveOutcome, RestartQuery, Service, ServiceRevision, ServiceSpec, ServiceUpdate,
     TemplateServiceRequest, VersionQuery,
     path::{self, fill_parameter},
 };
-use splice_proto::id::MapVersion;
+use splice_proto::id::{MapVersion, MoveId};
 
 use super::{
     endpoints::{attach_endpoints, print_endpoints},
     logs::{LogArguments, print_logs},
+    moves::{format_move, list_recent_moves, wait_for_move},
     output::{format_optional, format_table},
     parse::{parse_key_value, parse_listen_url, parse_name, parse_seconds, to_milliseconds},
     replica::{format_replicas, wait_for_replica},
@@ -165,7 +166,9 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
         ServiceCommand::Update(arguments) => update_service(session, arguments).await,
         ServiceCommand::Restart { service: ServiceName { name }, discard_state } => {
             let options = RestartQuery { discard_state, keep_revision: false };
+            let last_move_id = list_recent_moves(session, &name).await?.pop().map(|it| it.move_id);
             let service = restart_service(session, &name, options).await?;
+            let service = wait_for_deployment(session, service, last_move_id).await?;
             print_when_served(session, &service, path::GATEWAYS).await
         }
         ServiceCommand::Delete { service: ServiceName { name }, expected_version } => {
@@ -269,6 +272,29 @@ pub async fn restart_service(
     let service = wait_for_start(session, name).await?;
     check_started(&service)?;
     Ok(service)
+}
+
+/// Waits for the move that follows the failover of a restart, which is the first after `last_move_id`.
+async fn wait_for_deployment(
+    session: &Session,
+    service: Service,
+    last_move_id: Option<MoveId>,
+) -> Result<Service> {
+    let name = &service.name;
+    let mut moves = list_recent_moves(session, name).await?.into_iter();
+    let queued = moves.find(|it| Some(it.move_id) > last_move_id && it.operation_id.is_none());
+    let Some(queued) = queued else { return Ok(service) };
+    let status = wait_for_move(session, queued.move_id).await?;
+    let message = format!("service {name} has failed over to its replica, but");
+    match status.outcome {
+        // A move is cancelled if the program is unchanged.
+        Some(MoveOutcome::Completed | MoveOutcome::Cancelled) => {}
+        Some(MoveOutcome::Refused) if service.pending_revision.is_none() => {
+            eprintln!("{message} no replaced program was deployed: {}", format_move(&status));
+        }
+        _ => bail!("{message} its deployment did not complete: {}", format_move(&status)),
+    }
+    wait_for_start(session, name).await
 }
 
 async fn update_service(session: &Session, arguments: UpdateArguments) -> Result<()> {

@@ -12,10 +12,13 @@ use crate::{
     FormatVersion, Reply, RouteMap, Stored,
     query::describe_service,
     service::{MoveGoal, MoveSchedule, RESTART_REASON, Revision, ServiceRecord},
+    state::Cluster,
 };
 
 const MAX_LISTEN_URLS: usize = 64;
 const MAX_SPEC_BYTES: usize = 64 << 10;
+/// How long a restart waits for a host on which to look for a replaced program.
+const PROGRAM_CHECK_TIMEOUT_MS: u64 = 10_000;
 
 impl RouteMap {
     pub(super) fn create_service(&mut self, spec: ServiceSpec) -> Result<Reply, ApiError> {
@@ -117,19 +120,11 @@ impl RouteMap {
             if !options.discard_state
                 && !service.recovery.is_finished
                 && service.get_open_trial().is_none()
-                && service.route.pending.is_none()
                 && cluster.is_version_4()
                 && service.promote_replica(reason, cluster).is_some()
             {
-                if !options.keep_revision
-                    && service.revisions.get_pending_index().is_some()
-                    && !service.revisions.is_latest_failed
-                {
-                    let request =
-                        MoveRequest { service: name.to_owned(), ..MoveRequest::default() };
-                    let schedule =
-                        MoveSchedule { goal: MoveGoal::UseLatest, ..MoveSchedule::default() };
-                    service.enqueue_move(request, schedule, cluster);
+                if !options.keep_revision {
+                    enqueue_deployment_move(service, cluster);
                 }
                 return;
             }
@@ -233,6 +228,22 @@ impl RouteMap {
     fn build_service_reply(&self, service_id: ServiceId) -> Reply {
         Reply::Service(Box::new(describe_service(&self.services[&service_id])))
     }
+}
+
+/// Queues the move that gives a promoted replica the pending revision or a replaced program. Only
+/// the agent of a target can tell whether the program was replaced.
+fn enqueue_deployment_move(service: &mut ServiceRecord, cluster: &mut Cluster) {
+    let revisions = &service.revisions;
+    let (goal, queue_timeout_ms) = match revisions.get_pending_index() {
+        Some(_) if !revisions.is_latest_failed => (MoveGoal::UseLatest, None),
+        _ => (MoveGoal::ReplaceProgram, Some(PROGRAM_CHECK_TIMEOUT_MS)),
+    };
+    let request = MoveRequest {
+        service: service.spec.name.clone(),
+        queue_timeout_ms,
+        ..MoveRequest::default()
+    };
+    service.enqueue_move(request, MoveSchedule { goal, ..MoveSchedule::default() }, cluster);
 }
 
 fn find_ineffective_setting(current: Option<&ServiceSpec>, spec: &ServiceSpec) -> Option<String> {

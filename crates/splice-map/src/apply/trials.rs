@@ -187,18 +187,21 @@ impl RouteMap {
     ) -> Option<Withdrawal> {
         let is_failed = self.cluster.failed_programs.contains(&build.program_digest)
             && build.program_digest != service.revisions.running.program_digest
-            && matches!(record.goal, MoveGoal::KeepRunning | MoveGoal::UseLatest)
+            && (matches!(record.goal, MoveGoal::KeepRunning | MoveGoal::UseLatest)
+                || record.goal == MoveGoal::ReplaceProgram && record.status.operation_id.is_none())
             && (!record.request.force || self.cluster.is_version_4());
+        if build == service.revisions.running && record.goal == MoveGoal::ReplaceProgram {
+            return Some(Withdrawal::Skip { reason: "the service already runs this program" });
+        }
         let Some(id) = record.status.operation_id else {
             // A holder that asks for a move is about to end, so it has nothing to lose.
-            let can_stay = record.goal == MoveGoal::UseLatest
+            let can_stay = record.goal != MoveGoal::KeepRunning
                 || record.departure.is_some_and(|it| !it.is_terminating);
             return (is_failed && can_stay).then_some(Withdrawal::RefuseFailedProgram);
         };
         let operation = self.cluster.operations.get(&id)?;
         if build == service.revisions.running {
-            (record.goal == MoveGoal::ReplaceProgram)
-                .then_some(Withdrawal::Skip { reason: "the service already runs this program" })
+            None
         } else if operation.kind == OperationKind::Rebalance {
             Some(Withdrawal::Skip { reason: "the program on the target is not the running one" })
         } else if operation.kind == OperationKind::PolicyRound {

@@ -27,6 +27,7 @@ mod random_restores;
 mod recovery;
 mod registration;
 mod replicas;
+mod restarts;
 mod restore;
 mod restore_changes;
 mod restore_history;
