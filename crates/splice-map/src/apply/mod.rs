@@ -110,6 +110,7 @@ impl RouteMap {
         if self.cluster.is_version_4() && self.cluster.copy_safeguards() != safeguards {
             self.cluster.safeguard_version = self.version();
         }
+        self.extend_policy_round();
         reply
     }
 

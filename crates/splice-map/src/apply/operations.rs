@@ -260,7 +260,7 @@ impl RouteMap {
     }
 
     /// Refuses a move that waiting cannot make possible.
-    fn check_move(&self, request: &MoveRequest) -> Result<&ServiceRecord, ApiError> {
+    pub(super) fn check_move(&self, request: &MoveRequest) -> Result<&ServiceRecord, ApiError> {
         let name = &request.service;
         let service = self.find_service(name)?;
         check_version(request.expected_version, service.version)?;

@@ -11,10 +11,11 @@ use splice_proto::id::ServiceId;
 use super::{
     check_range, check_version,
     operations::{MAX_PERIOD_MS, OperationOptions},
+    selection::matches_filters,
 };
 use crate::{
-    Reply, RouteMap,
-    service::{MoveGoal, MoveRecord},
+    Reply, RouteMap, Topic,
+    service::{MoveGoal, MoveRecord, MoveSchedule, ServiceRecord},
 };
 
 const MIN_POLICY_INTERVAL_MS: u64 = 100;
@@ -56,10 +57,9 @@ impl RouteMap {
     /// Queues one move for each selected service that has none left from an earlier round. A
     /// service that must not get a new process is readdressed.
     pub(super) fn start_policy_round(&mut self, due_at_ms: u64) {
-        let PolicyStatus { policy, next_round_at_ms, halt_reason, .. } = self.get_policy();
+        let PolicyStatus { policy, next_round_at_ms, .. } = self.get_policy();
         let Some(policy) = policy.filter(|_| next_round_at_ms == Some(due_at_ms)) else { return };
-        let (rounds, is_version_1) = (self.get_unfinished_rounds(), self.cluster.is_version_1());
-        let is_single_host = self.cluster.hosts.len() == 1;
+        let rounds = self.get_unfinished_rounds();
         let (now_ms, is_version_4) = (self.cluster.time_ms, self.cluster.is_version_4());
         // A round that starts late must not skip the services whose phase has just passed.
         let is_on_schedule = is_version_4 && now_ms < due_at_ms + policy.interval_ms;
@@ -69,22 +69,11 @@ impl RouteMap {
             is_queued_in(record, &rounds)
                 && (!is_version_4 || record.due_at_ms + policy.interval_ms / 2 < now_ms)
         };
-        let has_other_hosts: BTreeMap<_, _> = (self.select_services(&policy.selection).iter())
-            .map(|it| (it.id(), self.has_other_host(it)))
+        let modes: BTreeMap<_, _> = (self.select_services(&policy.selection).iter())
+            .map(|it| (it.id(), self.choose_policy_mode(it, &policy)))
             .collect();
         let requests = self.build_requests(&policy.selection, |service| {
-            if service.moves.iter().any(is_backlog)
-                || (halt_reason.is_some() && !service.has_agent())
-            {
-                return None;
-            }
-            let should_stay = halt_reason.is_some()
-                || is_single_host
-                || (is_version_4 && !has_other_hosts[&service.id()])
-                || service.get_move_refusal().is_some()
-                || service.get_open_trial().is_some();
-            let is_readdress = should_stay && service.has_agent() && !is_version_1;
-            let mode = if is_readdress { MoveMode::Readdress } else { policy.mode };
+            let mode = modes[&service.id()].filter(|_| !service.moves.iter().any(is_backlog))?;
             Some((MoveRequest { mode, ..MoveRequest::default() }, MoveGoal::KeepRunning))
         });
         let mut options = OperationOptions::new(OperationKind::PolicyRound, false);
@@ -92,12 +81,75 @@ impl RouteMap {
         options.round_start_ms = is_version_4.then_some(start_ms);
         for (id, service) in self.services.iter_mut().filter(|_| is_version_4) {
             let due_at_ms = compute_phase_time_ms(*id, start_ms, policy.interval_ms);
-            service.policy_due_at_ms = has_other_hosts
-                .contains_key(id)
-                .then(|| service.policy_due_at_ms.unwrap_or(due_at_ms));
+            service.policy_due_at_ms =
+                modes.contains_key(id).then(|| service.policy_due_at_ms.unwrap_or(due_at_ms));
         }
         self.cluster.policy.operation_id = self.start_operation(requests, &options).operation_id;
         self.cluster.policy.next_round_at_ms = Some(start_ms + policy.interval_ms);
+    }
+
+    /// Adds the changed services to the current round, if they were not selected at its start.
+    pub(super) fn extend_policy_round(&mut self) {
+        let cluster = &self.cluster;
+        if cluster.policy.policy.is_none() || !cluster.is_version_4() || cluster.adoption.is_some()
+        {
+            return;
+        }
+        for index in 0..self.cluster.topics.len() {
+            if let Topic::Service(service_id) = self.cluster.topics[index] {
+                self.add_to_policy_round(service_id);
+            }
+        }
+    }
+
+    /// Does nothing if the service's phase has passed, because its next one is within one interval.
+    fn add_to_policy_round(&mut self, service_id: ServiceId) -> Option<()> {
+        let service = (self.services.get(&service_id))
+            .filter(|it| it.policy_due_at_ms.is_none() && it.route.holder.is_some())?;
+        let status = &self.cluster.policy;
+        let (policy, operation_id) = (status.policy.as_ref()?, status.operation_id?);
+        let start_ms = status.next_round_at_ms?.checked_sub(policy.interval_ms)?;
+        let due_at_ms = compute_phase_time_ms(service_id, start_ms, policy.interval_ms);
+        let delay_ms = due_at_ms.checked_sub(self.cluster.time_ms).filter(|&it| it > 0)?;
+        let names = &policy.selection.services;
+        if !matches_filters(service, &policy.selection)
+            || !(names.is_empty() || names.contains(&service.spec.name))
+            || service.moves.iter().any(|it| it.status.operation_id == Some(operation_id))
+        {
+            return None;
+        }
+        let mode = self.choose_policy_mode(service, policy)?;
+        let request =
+            MoveRequest { service: service.spec.name.clone(), mode, ..MoveRequest::default() };
+        let can_move = self.check_move(&request).is_ok();
+        self.update_service(service_id, |service, cluster| {
+            service.policy_due_at_ms = Some(due_at_ms);
+            let round = cluster.operations.get_mut(&operation_id).filter(|_| can_move)?;
+            (round.total_count, round.finished_at_ms) = (round.total_count + 1, None);
+            cluster.watches.entry(operation_id).or_default();
+            let operation_id = Some(operation_id);
+            let schedule = MoveSchedule { operation_id, delay_ms, ..MoveSchedule::default() };
+            service.enqueue_move(request, schedule, cluster);
+            Some(())
+        })?
+    }
+
+    /// Returns `None` if a halted policy has no way to change the address of `service`.
+    fn choose_policy_mode(
+        &self,
+        service: &ServiceRecord,
+        policy: &ReshufflePolicy,
+    ) -> Option<MoveMode> {
+        let cluster = &self.cluster;
+        let is_halted = cluster.policy.halt_reason.is_some();
+        let should_stay = is_halted
+            || cluster.hosts.len() == 1
+            || (cluster.is_version_4() && !self.has_other_host(service))
+            || service.get_move_refusal().is_some()
+            || service.get_open_trial().is_some();
+        let is_readdress = should_stay && service.has_agent() && !cluster.is_version_1();
+        let mode = if is_readdress { MoveMode::Readdress } else { policy.mode };
+        (service.has_agent() || !is_halted).then_some(mode)
     }
 
     /// Refuses a policy that could change the address of none of the services that it selects.

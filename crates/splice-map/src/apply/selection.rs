@@ -32,12 +32,8 @@ impl RouteMap {
     pub(super) fn select_services(&self, selection: &Selection) -> Vec<&ServiceRecord> {
         let names: BTreeSet<_> = selection.services.iter().collect();
         let is_selected = |service: &&ServiceRecord| {
-            let spec = &service.spec;
-            !service.is_deleted
-                && (names.is_empty() || names.contains(&spec.name))
-                && selection.host.as_ref().is_none_or(|host| service.is_running_on(host))
-                && selection.group.as_ref().is_none_or(|group| group == spec.group_name())
-                && selection.labels.iter().all(|(key, value)| spec.labels.get(key) == Some(value))
+            (names.is_empty() || names.contains(&service.spec.name))
+                && matches_filters(service, selection)
         };
         self.services.values().map(Box::as_ref).filter(is_selected).collect()
     }
@@ -86,4 +82,13 @@ impl RouteMap {
         (0..).zip(times).for_each(|(position, (_, &index))| positions[index] = position);
         positions
     }
+}
+
+/// Returns whether `service` matches every part of `selection` other than its names.
+pub(super) fn matches_filters(service: &ServiceRecord, selection: &Selection) -> bool {
+    let spec = &service.spec;
+    !service.is_deleted
+        && selection.host.as_ref().is_none_or(|host| service.is_running_on(host))
+        && selection.group.as_ref().is_none_or(|group| group == spec.group_name())
+        && selection.labels.iter().all(|(key, value)| spec.labels.get(key) == Some(value))
 }

@@ -90,3 +90,35 @@ fn service_that_keeps_its_address_is_a_problem() {
     fleet.run_for(1_000);
     assert!(fleet.list_problem_subjects(ProblemKind::MovesBlocked).is_empty());
 }
+
+#[test]
+fn service_that_is_selected_during_a_round_keeps_no_address_for_longer() {
+    for is_created in [true, false] {
+        let mut fleet = Fleet::with_programs(if is_created { 0 } else { 20 }, None);
+        let labels = std::collections::BTreeMap::from([("tier".to_owned(), "match".to_owned())]);
+        let set_labels = |fleet: &mut Fleet, index| {
+            let update = ServiceUpdate { labels: Some(labels.clone()), ..Default::default() };
+            fleet.apply(Command::UpdateService { name: format!("s{index}"), update }).unwrap();
+        };
+        let mut policy = ReshufflePolicy { interval_ms: 8_000, ..Default::default() };
+        if !is_created {
+            set_labels(&mut fleet, 0);
+            policy.selection.labels = labels.clone();
+        }
+        let update = PolicyUpdate { policy: Some(policy), expected_version: None };
+        fleet.apply(Command::SetPolicy(update)).unwrap();
+        fleet.run_for(300);
+        for index in 1..20 {
+            let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{index}"));
+            match is_created {
+                true => drop(fleet.apply(Command::CreateService(spec)).unwrap()),
+                false => set_labels(&mut fleet, index),
+            }
+        }
+        let lifetime_ms = measure_address_lifetime_ms(&mut fleet, 20_000, Fleet::step);
+        assert!((7_800..8_400).contains(&lifetime_ms), "{lifetime_ms}");
+        let round = fleet.map.list_operations().remove(0);
+        assert!(round.has_succeeded() && round.completed_count > 10, "{round:?}");
+        assert_eq!(fleet.get_status().problems, []);
+    }
+}
