@@ -76,6 +76,31 @@ def test_replica_delivers_the_output_of_a_finished_holder(cluster: Cluster) -> N
     wait_for_removal(cluster)
 
 
+def kill_finishing_holder(cluster: Cluster, result_file: Path, message: str) -> None:
+    """Check that the client gets the whole output of match_service.py."""
+    command = [*build_test_command("match_service.py"), str(result_file)]
+    with connect_client(cluster, create_service(cluster, "ws", command=command)["ws"]) as client:
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        holder = wait_for_protection(cluster)["holder"]
+        client.send(message)
+        client.recv(TIMEOUT_S)
+        send_signal([holder["pid"]], signal.SIGKILL)
+        assert (len(list(client)), client.close_code) == (139, 1000)
+    wait_for_removal(cluster)
+
+
+def test_replica_runs_the_last_handlers(cluster: Cluster, tmp_path: Path) -> None:
+    kill_finishing_holder(cluster, tmp_path / "result", "won")
+    assert (tmp_path / "result").read_text() == "won closed finished"
+
+
+@pytest.mark.parametrize("fault", ["snapshot", "restore", "hang", "exit"])
+def test_last_output_needs_no_state(cluster: Cluster, tmp_path: Path, fault: str) -> None:
+    result_file = tmp_path / "result"
+    kill_finishing_holder(cluster, result_file, fault)
+    assert not result_file.exists() or result_file.read_text().startswith(fault)
+
+
 def test_promoted_replica_reports_a_finish_that_only_it_knows(cluster: Cluster) -> None:
     with connect_client(cluster, create_expression_service(cluster)) as client:
         holder, control = wait_for_protection(cluster)["holder"], cluster.get_leader()

@@ -12,7 +12,7 @@ pub(crate) struct Finish {
     pub(crate) deadline: Instant,
     /// The tunnels that have not been idle since the finish.
     undrained_tunnels: Vec<TunnelId>,
-    /// The service finished in the holder that this replica replaces.
+    /// The service finished in the holder that this replica replaces, and its state is lost.
     is_inherited: bool,
 }
 
@@ -63,8 +63,8 @@ impl Context {
     }
 
     /// Continues the finish of a checkpoint, whose streams are already closed.
-    pub(crate) fn inherit_finish(&mut self) {
-        self.start_finish(true);
+    pub(crate) fn inherit_finish(&mut self, has_state: bool) {
+        self.start_finish(!has_state);
     }
 
     pub(crate) fn is_finish_inherited(&self) -> bool {

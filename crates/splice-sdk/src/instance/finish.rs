@@ -69,7 +69,12 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.refuse_move_after_finish(source.epoch);
             self.apply_actions(driver);
         }
-        if self.tasks.is_none() || self.context.poll_finish_drained() {
+        if self.tasks.is_none()
+            || !self.is_checkpoint_pending() && self.context.poll_finish_drained()
+        {
+            if let Some(replicator) = &mut self.replication.replicator {
+                replicator.discard_state(&mut self.service, &mut self.context);
+            }
             self.stop_service(StopReason::Retired);
             if self.finish.is_committed && self.is_gated() {
                 // An exit now would promote the replica.

@@ -75,9 +75,12 @@ pub(crate) enum Kind {
     IncompleteInput,
     /// Precedes `Streams`, and completes its entries.
     StreamDetails,
-    /// For a replica: the service has finished, so from this checkpoint on only its output matters.
+    /// For a replica: the service has finished. Without [`KEEPS_STATE`], only its output matters.
     Finish,
 }
+
+/// The key of a `Finish` record after which checkpoints still have the service's state.
+pub(crate) const KEEPS_STATE: u64 = 1;
 
 /// The kind, key and payload of a record.
 pub(crate) type OwnedRecord = (Kind, u64, Vec<u8>);

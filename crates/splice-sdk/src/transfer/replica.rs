@@ -16,7 +16,7 @@ use super::{
     Channel, Result, TransferError,
     delay::PeakDelay,
     detector::{FailureDetector, ProbePath, REQUEST_INTERVAL},
-    record::{FORMAT_VERSION, Kind, OwnedRecord, Record, RecordWriter},
+    record::{FORMAT_VERSION, KEEPS_STATE, Kind, OwnedRecord, Record, RecordWriter},
     relay::RelayedMove,
     snapshot_change::apply_change,
 };
@@ -54,7 +54,8 @@ pub(crate) struct CheckpointStore {
     is_released: bool,
     /// The epoch of that target, until it is reported.
     unreported_release: Option<Epoch>,
-    is_finished: bool,
+    /// The key of the last `Finish` record.
+    finish_key: Option<u64>,
     uncommitted_records: Vec<OwnedRecord>,
     tunnels: TunnelCopies<u64>,
     streams: StreamCopies,
@@ -273,12 +274,11 @@ impl CheckpointStore {
         records.extend([
             (Kind::Tunnels, 0, mem::take(&mut self.tunnels).into_checkpoint()?),
             (Kind::Streams, 0, mem::take(&mut self.streams).into_record(now)?),
-            (
-                if self.is_finished { Kind::Finish } else { Kind::Snapshot },
-                0,
-                mem::take(&mut self.snapshot),
-            ),
         ]);
+        records.extend(self.finish_key.map(|key| (Kind::Finish, key, Vec::new())));
+        if self.finish_key.is_none_or(|key| key == KEEPS_STATE) {
+            records.push_back((Kind::Snapshot, 0, mem::take(&mut self.snapshot)));
+        }
         Ok(records)
     }
 
@@ -293,7 +293,8 @@ impl CheckpointStore {
             Kind::StreamChanges => self.streams.apply_changes(&payload, now)?,
             Kind::Part => drop(self.parts.insert(key, payload)),
             Kind::PartRemoved => drop(self.parts.remove(&key)),
-            Kind::Finish => (self.is_finished, self.parts) = (true, BTreeMap::new()),
+            Kind::Finish if key == KEEPS_STATE => self.finish_key = Some(key),
+            Kind::Finish => (self.finish_key, self.parts) = (Some(key), BTreeMap::new()),
             Kind::Snapshot => apply_change(&mut self.snapshot, key, payload)?,
             _ => return Err(TransferError::UnexpectedRecord(kind)),
         }

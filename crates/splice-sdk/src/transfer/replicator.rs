@@ -15,7 +15,7 @@ use super::{
     detector::ProbePath,
     monitor::ReplicaMonitor,
     parts::{PartCopier, SLICE_BYTES},
-    record::{FORMAT_VERSION, Kind, RecordWriter},
+    record::{FORMAT_VERSION, KEEPS_STATE, Kind, RecordWriter},
     snapshot_change::write_change,
     source::read_service_state,
 };
@@ -41,6 +41,8 @@ const GATED_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The replica is dropped once `poll_checkpoint` has been pending for this time, or for the freeze
 /// timeout if that is longer. A handler that waits for a later event would stall every client for good.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A finished service that delays a checkpoint this long is replicated without its state.
+const FINISHED_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the first checkpoint checks whether an overdue hold has ended.
 const OVERDUE_HOLD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -64,9 +66,11 @@ pub(crate) struct Replicator {
     first_pause_time: Option<Instant>,
     /// Why that checkpoint is overdue. It stays pending, because control may be unable to drop the replica.
     timeout_reason: Option<String>,
-    /// The `Finish` record is written, after which checkpoints take nothing from the service.
+    /// A `Finish` record is written.
     is_finishing: bool,
-    /// The checkpoint that completes that record.
+    /// Checkpoints take nothing more from the finished service.
+    is_state_discarded: bool,
+    /// The checkpoint that completes the first `Finish` record.
     finish_sequence: Option<u64>,
 }
 
@@ -114,6 +118,7 @@ impl Replicator {
             first_pause_time: None,
             timeout_reason: None,
             is_finishing: false,
+            is_state_discarded: false,
             finish_sequence: None,
         };
         // Backlogs can be large, so they too are copied before any client waits.
@@ -282,7 +287,7 @@ impl Replicator {
         let now = context.read_clock();
         // An answer to a ping needs a checkpoint too, but no new snapshot.
         if due_time <= now
-            && !self.is_finishing
+            && !self.is_state_discarded
             && (self.snapshot.is_none() || context.has_changes())
         {
             self.first_pause_time.get_or_insert(now);
@@ -294,6 +299,29 @@ impl Replicator {
     /// Takes the checkpoint that is due, unless the service has work in progress. Returns whether
     /// it did. The checkpoint covers all output so far.
     pub(crate) fn poll_checkpoint(
+        &mut self,
+        sequence: u64,
+        channel: &mut Channel<impl Socket>,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<bool> {
+        // The last output must not depend on a service that is slow, has exited or has freed its state.
+        let timeout = FINISHED_CHECKPOINT_TIMEOUT.min(context.options.freeze_timeout);
+        if self.is_finishing && self.first_pause_time.is_some_and(|it| it + timeout <= context.now)
+        {
+            self.discard_state(service, context);
+        }
+        match self.write_checkpoint(sequence, channel, service, context) {
+            Err(error @ TransferError::Snapshot(_)) if context.is_finishing() => {
+                tracing::info!(%error, "replicating only the output of the finished service");
+                self.discard_state(service, context);
+                self.write_checkpoint(sequence, channel, service, context)
+            }
+            result => result,
+        }
+    }
+
+    fn write_checkpoint(
         &mut self,
         sequence: u64,
         channel: &mut Channel<impl Socket>,
@@ -328,8 +356,8 @@ impl Replicator {
         }
         if self.is_finishing {
             self.finish_sequence.get_or_insert(sequence);
-            context.has_service_changes = false;
         }
+        context.has_service_changes &= !self.is_state_discarded;
         let state_bytes = snapshot_bytes + write_own_changes(&self.replica, context)?;
         context.replica_writer.push(
             Kind::Commit,
@@ -382,12 +410,26 @@ impl Replicator {
         Ok(false)
     }
 
-    /// Stops taking state from a service that has finished, since a sidecar's child may exit at once.
+    /// Tells the replica of the finish. It keeps a complete state, to run the last handlers.
     fn follow_finish(&mut self, service: &mut impl Service, context: &mut Context) {
-        if context.is_finishing() && !mem::replace(&mut self.is_finishing, true) {
+        if !context.is_finishing() || mem::replace(&mut self.is_finishing, true) {
+            return;
+        }
+        if self.has_checkpoint() {
+            context.replica_writer.push(Kind::Finish, KEEPS_STATE, &[]);
+            context.has_service_changes = true;
+        } else {
+            self.discard_state(service, context);
+        }
+    }
+
+    /// Stops taking state from the finished service. A promoted replica then only delivers the output.
+    pub(crate) fn discard_state(&mut self, service: &mut impl Service, context: &mut Context) {
+        if !mem::replace(&mut self.is_state_discarded, true) {
             Self::release_service(service, context);
             context.replica_writer.push(Kind::Finish, 0, &[]);
-            self.step = Step::Running;
+            (self.step, self.is_finishing, context.has_service_changes) =
+                (Step::Running, true, true);
         }
     }
 

@@ -10,7 +10,10 @@ use super::{
     heap::prefault_heap,
     parts::SLICE_BYTES,
     queue_probe::PROBE_KEY,
-    record::{ACCEPTS_LOGS, ACCEPTS_STREAM_DETAILS, Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
+    record::{
+        ACCEPTS_LOGS, ACCEPTS_STREAM_DETAILS, KEEPS_STATE, Kind, MAX_PAYLOAD_BYTES, OwnedRecord,
+        Record,
+    },
     relay::Relay,
 };
 use crate::{Activation, Context, MoveRefusal, Service, context::Resumption, instance::Socket};
@@ -58,6 +61,24 @@ impl Target {
     /// Applies the records of [`Self::from_records`] until the service is busy. Returns whether the
     /// checkpoint is restored.
     pub(crate) fn apply_stored_records(
+        &mut self,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<bool> {
+        match self.apply_until_busy(service, context) {
+            // The output of a finished service does not need its state.
+            Err(error @ TransferError::Restore(_)) if context.is_finishing() => {
+                tracing::warn!(%error, "continuing the finish without the service");
+                context.inherit_finish(false);
+                context.resumption = Some(Resumption::Activate(Activation::Moved));
+                self.step = Step::Staged;
+                Ok(true)
+            }
+            result => result,
+        }
+    }
+
+    fn apply_until_busy(
         &mut self,
         service: &mut impl Service,
         context: &mut Context,
@@ -241,8 +262,10 @@ impl Target {
                 self.step = Step::Restoring(Activation::Fresh);
             }
             (Kind::Finish, Step::AwaitingSnapshot) => {
-                context.inherit_finish();
-                self.step = Step::Restoring(Activation::Moved);
+                context.inherit_finish(key == KEEPS_STATE);
+                if key != KEEPS_STATE {
+                    self.step = Step::Restoring(Activation::Moved);
+                }
             }
             (Kind::Release, Step::Staged) => context.holder.handle_release(epoch),
             (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),

@@ -76,6 +76,9 @@ pub(crate) struct Bridge {
     closed_streams: ClosedStreams,
     /// The service has sent `FinishService`, after which it may exit at any time.
     is_finished: bool,
+    was_activated: bool,
+    /// The finished service has exited or broken the protocol, so it answers no request.
+    has_failed_after_finish: bool,
 }
 
 impl Bridge {
@@ -102,6 +105,8 @@ impl Bridge {
             has_write_interest: true,
             has_deferred_frames: false,
             is_finished: false,
+            was_activated: false,
+            has_failed_after_finish: false,
             has_unsynced_parts: false,
             snapshot: Vec::new(),
             unhandled_events: Vec::new(),
@@ -181,10 +186,18 @@ impl Bridge {
 
     fn check_child(&mut self, context: &mut Context, result: anyhow::Result<()>) {
         self.is_finished = context.is_finishing();
+        self.has_failed_after_finish |= self.is_finished && result.is_err();
         if let Err(error) = result
             && !self.is_finished
         {
             context.fail(format!("{error:#}"));
+        }
+    }
+
+    fn ensure_answering(&self) -> Result {
+        match self.has_failed_after_finish {
+            true => Err("the finished service has exited".into()),
+            false => Ok(()),
         }
     }
 
@@ -344,6 +357,7 @@ impl Service for Bridge {
     }
 
     fn handle_activate(&mut self, context: &mut Context, activation: Activation) {
+        (self.was_activated, self.is_finished) = (true, context.is_finishing());
         let mut payload = json!(context.instance());
         payload["activation"] = json!(activation);
         self.push_json_event(Event::Activate, 0, &payload);
@@ -359,6 +373,8 @@ impl Service for Bridge {
     }
 
     fn handle_stop(&mut self, reason: StopReason) {
+        // A replica that was never activated with the state must not store a result.
+        self.is_finished &= self.was_activated;
         let payload = if self.is_finished { json!("finished") } else { json!(reason) };
         self.push_json_event(Event::Stop, 0, &payload);
         let _ = self.channel.write_output();
@@ -515,6 +531,7 @@ impl Service for Bridge {
     }
 
     fn poll_checkpoint(&mut self, _: &mut Context) -> Poll<Result> {
+        self.ensure_answering()?;
         if self.requests.start_checkpoint() {
             self.channel.push_event(Event::Checkpoint, 0, &[]);
         }
@@ -539,6 +556,7 @@ impl Service for Bridge {
 
     /// A part that is only in the socket is not applied, and the pause would wait behind it.
     fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
+        self.ensure_answering()?;
         if mem::take(&mut self.has_unsynced_parts) {
             self.send_request(Event::Sync, &[]);
         }
