@@ -199,3 +199,18 @@ def test_holder_whose_packets_are_rejected_loses(tmp_path: Path) -> None:
             subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
         client.verify_request()
         assert lab.get_holder(SERVICE)["host"] != host
+
+
+def test_holder_without_links_beats_a_replica_that_it_cannot_reach(tmp_path: Path) -> None:
+    with run_lab(tmp_path) as lab:
+        create_service(lab, "tcp")
+        service = wait_for_protection(lab)
+        holder, replica = service["holder"], service["replicas"][0]
+        lab.add_partition(f"--from={holder['host']}", f"--to={replica['host']}")
+
+        def is_replica_gone() -> bool:
+            replicas = lab.run_json("service", "get", SERVICE)["replicas"]
+            return all(it["instance_id"] != replica["instance_id"] for it in replicas)
+
+        wait_until(is_replica_gone, "control's decision")
+        assert lab.get_holder(SERVICE) == holder

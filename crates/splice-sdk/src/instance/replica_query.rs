@@ -49,6 +49,8 @@ struct GatewayPing {
     links: Vec<LinkId>,
     /// When to report that the holder is isolated. `None` once that is done.
     deadline: Option<Instant>,
+    /// Control knows that the holder runs, and waits for the gateways' reports.
+    is_deferred: bool,
 }
 
 impl QueryResponder {
@@ -96,7 +98,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
             let links = self.context.holder.extend_link_timeouts();
             self.links.send_ungated(&links, LinkMessage::Ping);
             let deadline = Some(now + GATEWAY_ANSWER_TIMEOUT + extension);
-            responder.ping = Some(GatewayPing { links, deadline });
+            responder.ping = Some(GatewayPing { links, deadline, is_deferred: false });
+            responder.answer_time = responder.answer_time.max(Some(now + PING_POLL_INTERVAL));
         }
         true
     }
@@ -136,11 +139,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 && !ping.links.iter().any(|&link| self.links.is_output_acknowledged(link))
             {
                 responder.answer_time = Some(now + PING_POLL_INTERVAL);
-                if ping.deadline.take_if(|deadline| *deadline <= now).is_some() {
-                    driver.queue_report(InstanceReport::ReplicaQueryDeferred {
-                        query,
-                        is_isolated: true,
-                    });
+                let is_isolated = ping.deadline.take_if(|deadline| *deadline <= now).is_some();
+                if !std::mem::replace(&mut ping.is_deferred, true) || is_isolated {
+                    driver
+                        .queue_report(InstanceReport::ReplicaQueryDeferred { query, is_isolated });
                 }
             } else {
                 (responder.answer_time, responder.ping) = (None, None);

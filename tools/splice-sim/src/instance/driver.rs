@@ -116,6 +116,8 @@ pub(super) struct InstanceSocket {
     is_open: bool,
     is_cut_off: bool,
     is_input_cut: bool,
+    /// A fault has reset the connection, so a write fails too.
+    is_reset: bool,
 }
 
 impl InstanceSocket {
@@ -125,13 +127,14 @@ impl InstanceSocket {
         self.is_input_cut = is_cut(Direction::Inbound);
         if self.is_open && !self.is_input_cut {
             self.is_open = self.socket.receive_bytes(environment) && !health.should_break_links;
+            self.is_reset = health.should_break_links;
         }
     }
 }
 
 impl From<Socket> for InstanceSocket {
     fn from(socket: Socket) -> Self {
-        Self { socket, is_open: true, is_cut_off: false, is_input_cut: false }
+        Self { socket, is_open: true, is_cut_off: false, is_input_cut: false, is_reset: false }
     }
 }
 
@@ -159,6 +162,9 @@ impl instance::Socket for InstanceSocket {
     }
 
     fn flush(&mut self) -> io::Result<bool> {
+        if self.is_reset {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
         Ok(self.is_open && !self.is_cut_off)
     }
 
