@@ -122,6 +122,15 @@ pub struct AgentInventory {
     pub revocations: Revocations,
 }
 
+impl AgentInventory {
+    /// Returns whether the agent has kept a list of revocations, unlike one that has lost its disk.
+    /// Before release 0.4.0, only the command of an instance shows that for an empty list.
+    pub fn has_revocations(&self) -> bool {
+        self.revocations != Revocations::default()
+            || self.instances.iter().any(|instance| !instance.command.is_empty())
+    }
+}
+
 /// One instance of an [`AgentInventory`]. An agent that has lost its disk knows only `instance_id` and
 /// `is_live`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

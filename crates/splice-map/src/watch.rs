@@ -91,7 +91,12 @@ impl RouteMap {
             }
             None => {
                 let instances = self.index.host_instances.get(host).into_iter().flatten();
-                let revocations = Some(self.keys().copy_revocations());
+                // The agent's copy may be that of a lost cluster, which this one has yet to restore.
+                let revocations = Some(self.keys().copy_revocations()).filter(|it| {
+                    !(self.cluster.is_unused
+                        && it.keys.is_empty()
+                        && it.min_issue_times_s.is_empty())
+                });
                 let cluster_id =
                     self.cluster.quic_secret.map(|it| crc32fast::hash(&it.0.to_le_bytes()));
                 let view = AgentView {

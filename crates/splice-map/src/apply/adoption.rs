@@ -107,11 +107,11 @@ impl RouteMap {
             return;
         };
         record.registration.origin = record.registration.origin.or(inventory.origin);
+        adoption.has_revocations |= inventory.has_revocations();
         let instances = inventory.instances.into_iter();
         adoption.instances.extend(instances.map(|it| (it.instance_id, (host.clone(), it))));
         cluster.restored_hosts.remove(&host);
         adoption.answered_hosts.insert(host);
-        adoption.has_revocations = true;
         adoption.losses.clear();
         if inventory.revocations != Default::default() {
             self.get_keys_mut().merge_revocations(inventory.revocations);

@@ -127,7 +127,9 @@ impl RouteMap {
                 });
             }
         }
-        self.admit_users();
+        if inventory.has_revocations() {
+            self.admit_users();
+        }
         let known = self.keys().copy_revocations();
         self.get_keys_mut().merge_revocations(inventory.revocations);
         if self.keys().copy_revocations() != known {

@@ -83,7 +83,8 @@ impl RouteMap {
                 let previous = trial.map_or(service.revisions.running, |trial| trial.previous);
                 let deployment = Deployment { version, previous, revision_index };
                 service.revisions.record_deployment(deployment, cluster);
-                if cluster.is_version_4() {
+                // Any other revision waits for the holder, and so for the canary.
+                if cluster.is_version_4() && service.revisions.is_latest_failed {
                     service.deploy_unless_started(cluster);
                 }
             }
@@ -214,7 +215,14 @@ impl RouteMap {
             let request = MoveRequest { service, force, ..MoveRequest::default() };
             (request, MoveGoal::Restore(deployment.previous))
         });
-        self.start_operation(requests.collect(), options)
+        let plan = self.start_operation(requests.collect(), options);
+        let is_applied = plan.operation_id.is_some() && self.cluster.is_version_4();
+        for planned in plan.moves.iter().filter(|_| is_applied) {
+            self.update_service(self.index.names[&planned.service], |service, _| {
+                service.roll_back_unless_started();
+            });
+        }
+        plan
     }
 
     /// Makes `plan` the last rollout of each of its services, and passes them to `update`.

@@ -93,6 +93,20 @@ impl ServiceRecord {
         Some(())
     }
 
+    /// Applies a queued rollback to a service without a holder, which has nothing to move.
+    pub fn roll_back_unless_started(&mut self) {
+        let build = self.moves.iter().rev().find_map(|record| match record.goal {
+            MoveGoal::Restore(build) => Some(build),
+            _ => None,
+        });
+        if let Some(build) = build.filter(|_| self.route.holder.is_none())
+            && build.revision_index != self.revisions.running.revision_index
+        {
+            (self.revisions.running, self.trial) = (build, None);
+            self.recovery.launch_due_at_ms = 0;
+        }
+    }
+
     /// Stops a first instance whose revision was replaced while it started.
     pub(super) fn stop_outdated_launch(&mut self, cluster: &Cluster) {
         if let Some(first) = self.get_successor().filter(|_| self.route.holder.is_none())

@@ -257,3 +257,29 @@ fn revision_that_fails_after_a_further_update_is_failed_too() {
         assert_eq!(count_failed(&fleet), 0);
     }
 }
+
+#[test]
+fn halted_rollout_leaves_a_restarting_service_on_its_previous_revision() {
+    for is_retry in [false, true] {
+        let mut fleet = Fleet::with_programs(2, None);
+        fleet.set_command(0..2, "bad");
+        if is_retry {
+            assert!(!fleet.run_operation(build_rollout(), is_bad_build).has_succeeded());
+        }
+        let fail_starts = |fleet: &mut Fleet, is_faulty: fn(&AgentInstance) -> bool| {
+            for _ in 0..100 {
+                fleet.tick();
+                for (_, instance) in fleet.list_instances().iter().filter(|(_, it)| is_faulty(it)) {
+                    fleet.report_exit(instance.instance_id);
+                }
+            }
+        };
+        fail_starts(&mut fleet, |it| it.service_name == "s1");
+        let id = fleet.start_operation(build_rollout()).operation_id.unwrap();
+        assert_eq!(fleet.get_service("s1").revision, if is_retry { 2 } else { 1 });
+        fail_starts(&mut fleet, |it| it.service_name == "s1" || is_bad_build(it));
+        assert!(fleet.map.get_operation(id).unwrap().halt_reason.is_some());
+        fleet.run_for(40_000);
+        assert_eq!(fleet.count_holders("server"), 2);
+    }
+}

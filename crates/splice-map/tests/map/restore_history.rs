@@ -1,7 +1,7 @@
 //! What a restore keeps of deployments, trials, halts and expired gateways.
 
 use splice_api::*;
-use splice_map::{Command, SchedulerConfig};
+use splice_map::{Command, RecoveryStep, SchedulerConfig};
 
 use crate::{fleet::*, lost_cluster::*, restore_changes::*, revisions::*, rollouts::*};
 
@@ -157,4 +157,34 @@ fn gateway_gets_changed_safeguards_in_its_next_delta() {
     fleet.apply(build_deletion("s0")).unwrap();
     let Ok(WatchEvent::Delta { view, .. }) = fleet.map.watch_gateway("g0", since) else { panic!() };
     assert!(view.group.is_some());
+}
+
+#[test]
+fn host_with_an_empty_disk_does_not_end_the_wait_for_revocations() {
+    for is_late in [false, true] {
+        let mut fleet = Fleet::with_service();
+        let backup = fleet.map.encode_snapshot();
+        let lost = LostCluster::start_restore(&mut fleet, &backup);
+        fleet.silence_nodes(&["h0", "h1", "h2", "g0", "g1"]);
+        for name in ["g0", "g1"] {
+            fleet.apply(Command::RemoveGateway { name: name.into() }).unwrap();
+        }
+        fleet.tick_for(if is_late { 20_000 } else { 0 });
+        let (host, inventory) = ("h2".to_owned(), AgentInventory::default());
+        fleet.apply(RecoveryStep::RecordAgentInventory { host, inventory }.into()).unwrap();
+        fleet.tick_for(20_000);
+        assert!(fleet.map.check_revocations_known(None).is_err());
+        fleet.silence_nodes(&["h0", "h2", "g0", "g1"]);
+        lost.run_for(&mut fleet, 500, &["h0", "h2"]);
+        assert!(fleet.map.check_revocations_known(None).is_ok());
+    }
+}
+
+#[test]
+fn empty_cluster_does_not_erase_the_revocations_of_an_agent() {
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    fleet.map = Default::default();
+    fleet.apply(Command::RecordAudit { action: "create the cluster".into() }).unwrap();
+    fleet.register_host("h0", "10.0.0.0/16:7000").unwrap();
+    assert_eq!(unwrap_snapshot(fleet.map.watch_agent("h0", None)).revocations, None);
 }
