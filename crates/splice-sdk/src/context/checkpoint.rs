@@ -136,9 +136,10 @@ impl Context {
 
     pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
         let (mut entries, timers, client_queues, keepalive) = self.table.read_record(record)?;
+        // Without the source's delay, assume that it has just marked a stream as overdue.
+        let sweep_delay = self.received_details.sweep_delay.unwrap_or(super::sweep::SWEEP_INTERVAL);
+        self.next_sweep = self.now + sweep_delay;
         self.complete_entries(&mut entries.0)?;
-        // A replica has never swept, and the holder may just have marked a stream as overdue.
-        self.next_sweep = self.now + super::sweep::SWEEP_INTERVAL;
         self.keepalive.restore_snapshot(keepalive, self.now);
         self.queues.restore_snapshot(client_queues);
         self.timers = Timers::restore(timers, self.now);

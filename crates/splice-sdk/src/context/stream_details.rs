@@ -2,7 +2,7 @@
 //!
 //! Incomplete messages and requests can be large and only grow, so their start is copied ahead.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use rustc_hash::FxHashMap;
 
@@ -31,6 +31,8 @@ type StreamDetails = FxHashMap<StreamId, (usize, u8)>;
 pub(super) struct ReceivedDetails {
     inputs: FxHashMap<StreamId, Vec<u8>>,
     details: StreamDetails,
+    /// The time until the source's next sweep.
+    pub(super) sweep_delay: Option<Duration>,
 }
 
 impl Context {
@@ -100,17 +102,20 @@ impl Context {
                 *buffer = whole_buffer;
             }
         }
-        Ok((postcard::to_vec(&details)?, streams?))
+        let sweep_delay = self.next_sweep.saturating_duration_since(self.now);
+        Ok((postcard::to_vec(&(details, sweep_delay))?, streams?))
     }
 
     pub(crate) fn restore_stream_details(&mut self, record: &[u8]) -> Result {
-        self.received_details.details = postcard::from_bytes_exact(record)?;
+        let (details, sweep_delay) = postcard::from_bytes_exact(record)?;
+        (self.received_details.details, self.received_details.sweep_delay) =
+            (details, Some(sweep_delay));
         Ok(())
     }
 
     /// Adds the received details to the entries of a `Streams` record.
     pub(super) fn complete_entries(&mut self, entries: &mut [(StreamId, StreamState)]) -> Result {
-        let ReceivedDetails { mut inputs, mut details } = mem::take(&mut self.received_details);
+        let ReceivedDetails { mut inputs, mut details, .. } = mem::take(&mut self.received_details);
         for (id, state) in entries {
             let Some((omitted_bytes, check_count)) = details.remove(id) else { continue };
             state.failure_check_count = check_count;

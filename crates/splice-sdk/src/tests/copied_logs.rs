@@ -142,3 +142,15 @@ fn old_process_does_not_reset_a_young_request_at_its_activation() {
     harness.send_data(stream, &UPGRADE_REQUEST[10..]);
     assert!(harness.take_received(stream).starts_with(b"HTTP/1.1 101"));
 }
+
+#[test]
+fn frequent_moves_do_not_extend_the_timeout_of_a_request() {
+    let mut harness = Harness::new(Options::default());
+    let stream = harness.connect_client(Protocol::Ws);
+    harness.send_data(stream, &UPGRADE_REQUEST[..10]);
+    for should_be_open in [true, true, true, true, false] {
+        harness.move_service();
+        harness.advance_time(13);
+        assert_eq!(!harness.clients.entry(stream).or_default().is_aborted, should_be_open);
+    }
+}
