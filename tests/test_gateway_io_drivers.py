@@ -117,8 +117,10 @@ def test_gateway_without_permission_uses_epoll_unless_io_uring_is_required(tmp_p
         endpoint.gateway.kill()
         [config_file] = directory.rglob("gateway.toml")
         config_file.write_text(config_file.read_text().replace('"auto"', '"io_uring"'))
+        # The delay lets the other threads run between the exit handlers and the process's end.
+        delay = ["strace", "-f", "--output=/dev/null", "--inject=exit_group:delay_enter=300ms"]
         result = subprocess.run(
-            [wrapper, "gateway", "--config", config_file],
+            [*delay, "--trace=exit_group", wrapper, "gateway", "--config", config_file],
             capture_output=True,
             text=True,
             timeout=SOCKET_TIMEOUT_S,

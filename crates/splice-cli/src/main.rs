@@ -80,11 +80,11 @@ fn main() -> ExitCode {
     let arguments =
         build_parser().try_get_matches().and_then(|it| Arguments::from_arg_matches(&it));
     match run_command(arguments.unwrap_or_else(|error| exit_with_usage(&error))) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => splice_node::exit_process(0),
         Err(error) => {
             // `eprintln!` would panic, and so change the exit status, if the log's disk is full.
             let _ = writeln!(std::io::stderr(), "error: {error:#}");
-            ExitCode::FAILURE
+            splice_node::exit_process(1)
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     io,
     net::UdpSocket,
-    panic, process,
+    panic,
     rc::Rc,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
@@ -142,7 +142,7 @@ impl DataPath {
                 Err(_) => tracing::error!(index, "a worker panicked"),
             }
             log_queue.wait_until_written();
-            process::exit(1);
+            splice_node::exit_process(1);
         })
     }
 

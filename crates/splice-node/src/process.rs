@@ -1,7 +1,7 @@
 //! Signals, resource limits and restarts.
 
 use std::{
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     thread,
     time::Duration,
 };
@@ -33,6 +33,17 @@ impl ShutdownSignal {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+    }
+}
+
+/// Ends the process with `status` while other threads may still run. It skips the exit handlers,
+/// after which AWS-LC aborts the process at a thread's first request for random bytes.
+pub fn exit_process(status: i32) -> ! {
+    let _ = io::stdout().flush();
+    // SAFETY: `_exit` has no preconditions.
+    #[allow(unsafe_code)]
+    unsafe {
+        libc::_exit(status)
     }
 }
 
