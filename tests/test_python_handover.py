@@ -11,7 +11,7 @@ import pytest
 from splice_sdk import Message, Service
 from splice_sdk._frames import Command, Event, Reply
 from splice_sdk._runtime import ServiceFactory
-from splice_sdk.testing._instance import Frame, LocalInstance
+from splice_sdk.testing._instance import Frame, LocalInstance, decode_frames
 
 TIMEOUT_S = 30
 
@@ -227,3 +227,73 @@ def test_forced_drain_calls_handle_freeze_once_for_a_handler_that_waits_for_an_e
     ticks = {1: asyncio.Event(), 2: asyncio.Event()}
     commands = run_scenario(Ticking, force_move)
     assert [it.payload for it in commands] == [b"early", b"freeze", b"late"]
+
+
+def test_forced_drain_withholds_input_although_no_handler_is_running() -> None:
+    async def force_move(instance: LocalInstance) -> None:
+        await start_forced_drain(instance, 1000)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        await instance.send_event(Event.DATA, 1, b"late")
+        assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
+
+    assert run_scenario(Echo, force_move) == []
+
+
+def test_forced_drain_delivers_the_timer_that_a_handler_waits_for(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("splice_sdk._blockers.DRAIN_TIMEOUT_S", 2 * TIMEOUT_S)
+
+    class Ticking(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await ticks[stream].wait()
+            self.context.send(stream, message)
+
+        def handle_timer(self, key: int) -> None:
+            ticks[key].set()
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+        await start_forced_drain(instance, 1000)
+        await asyncio.sleep(0.05)
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        ticks[1].set()
+        while instance._dispatcher._clients.scheduler._resumed.is_set():
+            await asyncio.sleep(0.01)
+        await instance.send_event(Event.TIMER, 2)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+
+    ticks = {1: asyncio.Event(), 2: asyncio.Event()}
+    assert [it.payload for it in run_scenario(Ticking, force_move)] == [b"early", b"late"]
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_withheld_timer_does_not_fire_after_its_cancellation_or_replacement(
+    is_aborted: bool,
+) -> None:
+    fired_keys: list[int] = []
+    contexts = []
+
+    class Timed(Echo):
+        def handle_activate(self, instance: object) -> None:
+            contexts.append(self.context)
+
+        def handle_timer(self, key: int) -> None:
+            fired_keys.append(key)
+
+    async def force_move(instance: LocalInstance) -> None:
+        instance._dispatcher._clients.scheduler.withhold_events()
+        await instance.copy_parts(Event.PREPARE, 1)
+        for key in (1, 2, 3):
+            await instance.send_event(Event.TIMER, key)
+        contexts[0].cancel_timer(1)
+        contexts[0].set_timer(2, 60)
+        if is_aborted:
+            await instance.send_event(Event.RESUME)
+            await instance.wait_until_idle()
+        else:
+            events = (await instance.request_answer(Event.FREEZE, {})).payload[:-8]
+            fired_keys.extend(key for _, key, _ in decode_frames(events))
+
+    run_scenario(Timed, force_move)
+    assert fired_keys == [3]

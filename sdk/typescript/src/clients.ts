@@ -63,6 +63,7 @@ export class ClientEvents {
         service.handleConnectionClose?.(id, parseJson(reason)),
       [Event.Timer]: (key) => service.handleTimer?.(key),
     });
+    state.discardExpiry = (key) => this.scheduler.discardEvents(FIRST_TIMER_KEY - key);
   }
 
   /** Handles one event. One of an unknown type is ignored. */

@@ -221,11 +221,13 @@ export class Context {
     checkType(delayMs, "number", "delayMs");
     const delayUs = Math.max(0, Math.round(delayMs * 1000));
     this.#sendCommand(Command.SetTimer, key, encodeUint64s([delayUs]));
+    this.state.discardExpiry(key);
   }
 
   /** Cancels a timer. If it has just expired, `handleTimer` is still called. */
   cancelTimer(key: number): void {
     this.#sendCommand(Command.CancelTimer, key);
+    this.state.discardExpiry(key);
   }
 
   /**

@@ -48,9 +48,11 @@ export class Holds {
     }
   }
 
-  hasYoungEventWork(): boolean {
+  hasYoungEventWork(latestTime = Infinity): boolean {
     const time = performance.now() - BLOCKING_AGE_MS;
-    return [...this.#entries].some((it) => it.isEventWork && it.startTime > time);
+    return [...this.#entries].some(
+      (it) => it.isEventWork && it.startTime > time && it.startTime <= latestTime,
+    );
   }
 
   /** Interrupts the holds from before `time`. */

@@ -32,8 +32,8 @@ const INPUT_EVENTS = [
   Event.Finish,
   Event.Datagram,
 ];
-/** What `withholdEvents` queues besides requests. The other events may end running work. */
-const WITHHELD_EVENTS = [...INPUT_EVENTS, Event.Open, Event.Timer];
+/** What `withholdEvents` queues besides requests and timers. The other events may end running work. */
+const WITHHELD_EVENTS = [...INPUT_EVENTS, Event.Open];
 
 export type Handlers = Record<number, (id: number, payload: Buffer) => unknown>;
 
@@ -64,7 +64,7 @@ export class Scheduler {
   #resumeCallbacks?: (() => void)[];
   /** Defined while new requests are held back. */
   #requestCallbacks?: (() => void)[];
-  #withholdsEvents = false;
+  #withheldEvents?: Event[];
 
   constructor(
     private readonly state: InstanceState,
@@ -78,8 +78,7 @@ export class Scheduler {
     if (this.#requestCallbacks && REQUEST_EVENTS.includes(type)) this.#startQueue(key, id);
     const resumedHandler = this.state.requestHandlers.get(key)?.resumption;
     if (resumedHandler && !this.#queues.has(key)) this.#startQueue(key, id, resumedHandler);
-    if (this.#withholdsEvents && WITHHELD_EVENTS.includes(type) && !this.#queues.has(key))
-      this.#startQueue(key, id);
+    if (this.#withheldEvents?.includes(type) && !this.#queues.has(key)) this.#startQueue(key, id);
     const queue = this.#queues.size > 0 ? this.#queues.get(key) : undefined;
     if (!queue) {
       const result = this.#callHandler(key, type, id, payload);
@@ -122,22 +121,26 @@ export class Scheduler {
   }
 
   /** Suspends the queues and queues new input too, across checkpoints, until `resumeRequests`. */
-  withholdEvents(): void {
-    this.#withholdsEvents = true;
+  withholdEvents({ includesTimers }: { includesTimers: boolean }): void {
+    this.#withheldEvents = includesTimers ? [...WITHHELD_EVENTS, Event.Timer] : WITHHELD_EVENTS;
     this.suspendRequests();
     this.suspendQueues();
   }
 
   resumeRequests(): void {
-    this.#withholdsEvents = false;
+    this.#withheldEvents = undefined;
     for (const resume of this.#requestCallbacks ?? []) resume();
     this.#requestCallbacks = undefined;
   }
 
   resumeQueues(): void {
-    if (this.#withholdsEvents) return;
+    if (this.#withheldEvents) return;
     for (const resume of this.#resumeCallbacks ?? []) resume();
     this.#resumeCallbacks = undefined;
+  }
+
+  discardEvents(key: number): void {
+    this.#queues.get(key)?.events.clear();
   }
 
   /** Encodes the queued events. Each `Ping` is answered instead, which unpauses its stream. */

@@ -31,6 +31,8 @@ const ABANDON_INTERVAL_MS = 100;
 const FORCED_WAIT_FRACTION = 0.4;
 /** How long new requests wait before the pause. With the pause, they stall for under 2 s. */
 const REQUEST_DELAY_MS = 800;
+/** How long a forced drain waits for running handlers before it calls `handleFreeze`. */
+const FREEZE_HOOK_DELAY_MS = 200;
 
 /** Runs the steps of one move or one replica in order, while other events are still read. */
 export class Source {
@@ -38,6 +40,7 @@ export class Source {
   #lastStep = Promise.resolve();
   #unansweredCount = 0;
   #isCheckpointRunning = false;
+  #hasCalledFreeze = false;
   /** Known from `Drain`. The test kit has none. */
   #freezeTimeoutMs = Infinity;
   /** The first failure of this move. Every later request is answered with it. */
@@ -140,16 +143,37 @@ export class Source {
     signal.throwIfAborted();
     if (cause && !isForced) throw new MoveRefusedError(cause);
     this.#checkBlocker();
-    if (isForced && !this.service.isBusy && holds.hasYoungEventWork()) {
-      // The pause of a forced move would interrupt the handlers that have started meanwhile.
-      this.scheduler.withholdEvents();
-      await waitForBlockers(() => holds.hasYoungEventWork() || undefined, BLOCKING_AGE_MS, signal);
-    } else if (!this.service.handleDrain) {
+    if (isForced && !this.service.isBusy) await this.#finishYoungHandlers();
+    else if (!this.service.handleDrain) {
       this.scheduler.suspendRequests();
       const findRequest = () => [...this.state.requestHandlers.values()].find((it) => it.isRunning);
       await waitForBlockers(findRequest, cause ? 0 : REQUEST_DELAY_MS, signal);
     }
     this.#sendAnswer(Reply.Drained, 0);
+  }
+
+  /** The pause of a forced move would interrupt a handler that starts before it. */
+  async #finishYoungHandlers(): Promise<void> {
+    const { holds } = this.state;
+    const waitForEventWork = async (latestTime: number, timeoutMs: number) => {
+      const { signal } = this.#move;
+      const findWork = () => holds.hasYoungEventWork(latestTime) || undefined;
+      await waitForBlockers(findWork, timeoutMs, signal);
+      signal.throwIfAborted();
+    };
+    // A running handler may wait for a timer, or for input, in which case the hook ends it.
+    this.scheduler.withholdEvents({ includesTimers: false });
+    const timeoutMs = this.service.handleFreeze ? FREEZE_HOOK_DELAY_MS : BLOCKING_AGE_MS;
+    await waitForEventWork(performance.now(), timeoutMs);
+    this.scheduler.withholdEvents({ includesTimers: true });
+    if (holds.hasYoungEventWork()) await this.#callFreezeHook();
+    await waitForEventWork(Infinity, BLOCKING_AGE_MS);
+  }
+
+  async #callFreezeHook(): Promise<void> {
+    if (this.#hasCalledFreeze) return;
+    this.#hasCalledFreeze = true;
+    await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
   }
 
   #checkBlocker(): void {
@@ -162,7 +186,7 @@ export class Source {
   async #freezeService(): Promise<void> {
     const { isForced, signal } = this.#move;
     this.scheduler.suspendQueues();
-    await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
+    await this.#callFreezeHook();
     signal.throwIfAborted();
     const abandonTimer = isForced ? this.#startAbandoningHolds() : undefined;
     try {

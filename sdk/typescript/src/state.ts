@@ -40,6 +40,8 @@ export class InstanceState {
   callExternalHandler = (handler: () => unknown) => handler();
   /** An adapter replaces it, to prepare a target for the pause while the source still serves. */
   handlePartsRestored = () => {};
+  /** Gets the key of each timer that the service cancels or replaces. */
+  discardExpiry = (_key: number) => {};
   #waiters: (() => void)[] = [];
   #deferredChunks: Buffer[] = [];
   #deferredBytes = 0;

@@ -125,7 +125,9 @@ test("a forced move waits for a handler that has just started", async () => {
     snapshot: () => "",
     restore() {},
   }));
-  await driver.moveService({ isForced: true, beforePause: () => driver.sendMessage(1) });
+  await driver.holder.copyParts(Event.Prepare, 1);
+  await driver.sendMessage(1);
+  await driver.holder.requestAnswer(Event.Freeze, new Map());
   assert.deepEqual(driver.listOutput(1, [Command.SendText, Command.Interrupt]), ["done"]);
 });
 
@@ -143,24 +145,28 @@ test("a service continues after an error in handleAbort", async () => {
 
 test("a forced drain withholds new input, and its pause ends a young hold", async () => {
   let isHoldFinished = false;
-  const driver = await ServiceDriver.start((context) => ({
-    handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
-    handleFreeze() {
+  let startHold = () => {};
+  const driver = await ServiceDriver.start((context) => {
+    startHold = () => {
       const hold = context.hold();
       setTimeout(() => {
         isHoldFinished = true;
         hold.release();
       }, 4900).unref();
-    },
-    snapshot: () => `finished: ${isHoldFinished}`,
-    restore() {},
-  }));
+    };
+    return {
+      handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
+      snapshot: () => `finished: ${isHoldFinished}`,
+      restore() {},
+    };
+  });
   const { holder } = driver;
   for (const text of "abcde") await holder.sendEvent(Event.TextMessage, 1, Buffer.from(text));
   await holder.copyParts(Event.Prepare, 1);
   await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
   await holder.sendEvent(Event.TextMessage, 2, Buffer.from("late"));
   for (const step of [Event.Checkpoint, Event.Freeze]) {
+    if (step === Event.Freeze) startHold();
     const { payload } = await holder.requestAnswer(step, new Map());
     assert.match(`${payload}`, /finished: false.*late/s);
   }

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
+from math import inf
 from time import monotonic
 
 from ._awaiting import run_queued_callbacks, wait_until_idle
@@ -36,14 +37,20 @@ async def wait_for_current_holds(state: InstanceState) -> None:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-def has_young_event_work(state: InstanceState) -> bool:
+def has_young_event_work(state: InstanceState, latest_time: float = inf) -> bool:
     earliest_time = monotonic() - DRAIN_TIMEOUT_S
-    return any(hold.is_event_work and time > earliest_time for hold, time in state.holds.items())
+    return any(
+        hold.is_event_work and earliest_time < start_time <= latest_time
+        for hold, start_time in state.holds.items()
+    )
 
 
-async def wait_for_event_work(state: InstanceState) -> None:
-    deadline = monotonic() + DRAIN_TIMEOUT_S
-    while has_young_event_work(state) and monotonic() < deadline:
+async def wait_for_event_work(
+    state: InstanceState, latest_time: float = inf, timeout_s: float = inf
+) -> None:
+    """Wait for the young event work that has started by `latest_time`."""
+    deadline = monotonic() + min(timeout_s, DRAIN_TIMEOUT_S)
+    while has_young_event_work(state, latest_time) and monotonic() < deadline:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 

@@ -66,6 +66,7 @@ class ClientEvents:
             Event.TIMER: lambda key, _: service.handle_timer(key),
         }
         self.scheduler: Scheduler = Scheduler(state, handlers)
+        state.discard_expiry = lambda key: self.scheduler.discard_events(FIRST_TIMER_KEY - key)
 
     def dispatch_event(self, event: int, frame_id: int, payload: bytes) -> None:
         """Handle an event that is not in `direct_events`. One of an unknown type is ignored."""

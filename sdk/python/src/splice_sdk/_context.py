@@ -202,10 +202,12 @@ class Context:
     def set_timer(self, key: int, delay_s: float) -> None:
         """Call `handle_timer(key)` once. It replaces a timer with that key and survives moves."""
         self._send_command(Command.SET_TIMER, key, encode_delay(delay_s))
+        self._state.discard_expiry(key)
 
     def cancel_timer(self, key: int) -> None:
         """Cancel a timer. If it has just expired, `handle_timer` is still called."""
         self._send_command(Command.CANCEL_TIMER, key)
+        self._state.discard_expiry(key)
 
     def mark_dirty(self, key: int) -> None:
         """Record that the part `key` was changed, added or removed."""

@@ -6,6 +6,7 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import AsyncIterable, Awaitable, Callable
 from functools import partial
+from math import inf
 from typing import Any
 
 from ._awaiting import (
@@ -35,6 +36,8 @@ from ._subscriptions import SUBSCRIPTIONS_PART_KEY
 SLICE_BYTES = 128 << 10
 SLICE_DURATION_S = 0.001
 MAX_SNAPSHOT_ATTEMPTS = 5
+# How long a forced drain waits for running handlers before it calls `handle_freeze`.
+FREEZE_HOOK_DELAY_S = 0.2
 # Replication starts only after the handlers and holds of this age have ended.
 SLOW_HOLD_AGE_S = 1.0
 SLOW_HOLD_POLL_INTERVAL_S = 0.02
@@ -130,12 +133,8 @@ class Source:
             self._raise_if_aborted()
             self._blockers.check_movable()
             await wait_for_current_holds(self._state)
-            # The pause of a forced move would interrupt the handlers that have started meanwhile.
-            if self._state.is_move_forced and has_young_event_work(self._state):
-                self._scheduler.withhold_events()
-                if self._service._freezes_in_drain:  # A handler may wait for a withheld event.
-                    await self._call_freeze_hook()
-                await wait_for_event_work(self._state)
+            if self._state.is_move_forced:
+                await self._finish_young_handlers()
             self._blockers.check_movable()
             return encode_frame(Reply.DRAINED, 0)
         if event in (Event.FREEZE, Event.CHECKPOINT):
@@ -148,6 +147,22 @@ class Source:
             return encode_frame(Reply.COPIED, len(self._get_dirty_parts() or ()))
         await self._mark_all_parts_dirty()
         return b""
+
+    async def _finish_young_handlers(self) -> None:
+        """The pause of a forced move would interrupt a handler that starts before it."""
+        service, state = self._service, self._state
+        if not (service._freezes_in_drain or has_young_event_work(state)):
+            return
+        has_hook = service._freezes_in_drain and (
+            getattr(service.handle_freeze, "__func__", None) is not Service.handle_freeze
+        )
+        # A running handler may wait for a timer, or for input, in which case the hook ends it.
+        self._scheduler.withhold_events(includes_timers=False)
+        await wait_for_event_work(state, time.monotonic(), FREEZE_HOOK_DELAY_S if has_hook else inf)
+        self._scheduler.withhold_events()
+        if has_hook and has_young_event_work(state):
+            await self._call_freeze_hook()
+        await wait_for_event_work(state)
 
     async def _mark_all_parts_dirty(self) -> None:
         dirty_parts = self._start_tracking()

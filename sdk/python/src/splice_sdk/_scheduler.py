@@ -39,13 +39,8 @@ INPUT_EVENTS = {
     Event.FINISH,
     Event.DATAGRAM,
 }
-# What `withhold_events` queues. The other events may end work that is running.
-WITHHELD_EVENTS = INPUT_EVENTS | {
-    Event.OPEN,
-    Event.HTTP_REQUEST,
-    Event.WEBSOCKET_UPGRADE,
-    Event.TIMER,
-}
+# What `withhold_events` queues besides timers. The other events may end work that is running.
+WITHHELD_EVENTS = INPUT_EVENTS | {Event.OPEN, Event.HTTP_REQUEST, Event.WEBSOCKET_UPGRADE}
 
 Handler = Callable[[int, bytes], object]
 
@@ -76,14 +71,14 @@ class Scheduler:
         state.discard_input = self.closed_ids.add
         # By connection: a close that waits for the handlers of its streams, and its task.
         self._delayed_closes: dict[int, tuple[bytes, asyncio.Task[None]]] = {}
-        self._withholds_events = False
+        self._withheld_events: set[Event] = set()
         self._resumed = asyncio.Event()
         self._resumed.set()
 
     def schedule_event(self, key: int, event: int, frame_id: int, payload: bytes) -> None:
         if key in self._queues:
             self._enqueue_event(key, event, payload)
-        elif self._withholds_events and event in WITHHELD_EVENTS:
+        elif event in self._withheld_events:
             self._start_queue(key, event, frame_id, None)
             self._enqueue_event(key, event, payload)
         elif (awaitable := self._call_handler(key, event, frame_id, payload)) is not None:
@@ -132,16 +127,21 @@ class Scheduler:
         self._resumed.clear()
 
     def resume_queues(self) -> None:
-        if not self._withholds_events:
+        if not self._withheld_events:
             self._resumed.set()
 
-    def withhold_events(self) -> None:
+    def withhold_events(self, includes_timers: bool = True) -> None:
         """Suspend the queues and queue new input too, across checkpoints, until `admit_events`."""
-        self._withholds_events = True
+        self._withheld_events = WITHHELD_EVENTS | ({Event.TIMER} if includes_timers else set())
         self.suspend_queues()
 
     def admit_events(self) -> None:
-        self._withholds_events = False
+        self._withheld_events = set()
+
+    def discard_events(self, key: int) -> None:
+        if queue := self._queues.get(key):
+            queue.events.clear()
+            queue.size_bytes = 0
 
     def export_events(self) -> bytes:
         """Encode the queued events. Each `Ping` is answered instead, which unpauses its stream."""

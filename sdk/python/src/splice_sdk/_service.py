@@ -32,7 +32,7 @@ class Service(ABC):
 
     # Whether `snapshot` may run at any time between two handlers, without the move hooks.
     supports_replicas = True
-    # Whether a forced move calls `handle_freeze` as soon as it withholds events.
+    # Whether a forced move always withholds events, and may then call `handle_freeze`.
     _freezes_in_drain = True
 
     def __init__(self, context: Context) -> None:

@@ -35,6 +35,8 @@ class InstanceState:
         self.drain_output: Callable[[], None] = lambda: None
         # Gets each stream or connection that the service closes.
         self.discard_input: Callable[[int], None] = lambda _: None
+        # Gets the key of each timer that the service cancels or replaces.
+        self.discard_expiry: Callable[[int], None] = lambda _: None
         self.is_finishing = False
         self.is_active = False
         self.has_stopped = False

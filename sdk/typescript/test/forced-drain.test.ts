@@ -1,0 +1,75 @@
+// What a forced move withholds before its pause, and what it still delivers to running handlers.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Event } from "../src/frames.js";
+import { decodeFrames } from "../src/testing/instance.js";
+import { ServiceDriver } from "./adapter-instances.js";
+
+const STATELESS_SERVICE = { snapshot: () => "", restore() {} };
+
+test("a forced drain withholds input although no handler is running", async () => {
+  const driver = await ServiceDriver.start((context) => ({
+    ...STATELESS_SERVICE,
+    handleMessage: (stream, message) => context.send(stream, message),
+  }));
+  await driver.holder.copyParts(Event.Prepare, 1);
+  await driver.holder.requestAnswer(Event.Drain, new Map());
+  await driver.sendMessage(1, "late");
+  assert.match(`${(await driver.holder.requestAnswer(Event.Freeze, new Map())).payload}`, /late/);
+  assert.deepEqual(driver.listOutput(1), []);
+});
+
+for (const hook of ["handleFreeze", "handleTimer"]) {
+  test(`${hook} ends a handler's wait in a forced drain`, async () => {
+    const waiters = new Map<number, (value?: unknown) => void>();
+    let callCount = 0;
+    const driver = await ServiceDriver.start((context) => ({
+      ...STATELESS_SERVICE,
+      async handleMessage(stream, message) {
+        await new Promise((resolve) => waiters.set(stream, resolve));
+        context.send(stream, message);
+      },
+      [hook]() {
+        callCount++;
+        waiters.get(2)?.();
+      },
+    }));
+    const { holder } = driver;
+    await driver.sendMessage(1, "early");
+    await holder.copyParts(Event.Prepare, 1);
+    const drained = holder.requestAnswer(Event.Drain, new Map());
+    await sleep(50);
+    await driver.sendMessage(2, "late");
+    waiters.get(1)?.();
+    await sleep(100);
+    await holder.sendEvent(Event.Timer, 1);
+    await drained;
+    assert.deepEqual(driver.listOutput(2), ["late"]);
+    await holder.requestAnswer(Event.Freeze, new Map());
+    assert.equal(callCount, 1);
+  });
+}
+
+test("a withheld timer does not fire after its cancellation or replacement", async () => {
+  let changeTimers = () => {};
+  const driver = await ServiceDriver.start((context) => {
+    changeTimers = () => {
+      context.cancelTimer(1);
+      context.setTimer(2, 60_000);
+    };
+    return { ...STATELESS_SERVICE, handleTimer() {} };
+  });
+  const { holder } = driver;
+  await holder.copyParts(Event.Prepare, 1);
+  await holder.requestAnswer(Event.Drain, new Map());
+  for (const key of [1, 2, 3]) await holder.sendEvent(Event.Timer, key);
+  changeTimers();
+  const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
+  assert.deepEqual(
+    decodeFrames(payload.subarray(0, -8)).map(({ id }) => id),
+    [3],
+  );
+});
