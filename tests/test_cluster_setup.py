@@ -107,3 +107,30 @@ def test_init_writes_relocatable_nodes_and_adds_one_later(tmp_path: Path) -> Non
     assert not list(directory.glob("nodes/*/root*"))
     shutil.rmtree(directory / "authority")
     assert "root.pem is missing" in run_splice(*init, check=False).stderr
+
+
+def test_repeated_commands_update_only_unedited_operator_files(tmp_path: Path) -> None:
+    init = ["init", f"--directory={tmp_path}"]
+    issue = ["key", "issue", "viewer/bob", f"--directory={tmp_path}"]
+    files = [tmp_path / "operator/operator.toml", tmp_path / "users/viewer-bob/operator.toml"]
+    run_splice(*init, "--control=127.8.1.1")
+    run_splice(*issue)
+    run_splice(*init, "--control=127.8.1.1,127.8.1.2")
+    run_splice(*issue)
+    assert all("127.8.1.2:7400" in file.read_text() for file in files)
+
+    edits = {
+        file: f'control_addresses = ["127.8.1.9:{port}"]\n' for port, file in enumerate(files, 1)
+    }
+    for file, text in edits.items():
+        file.write_text(text)
+    for arguments in [[*init, "--control=127.8.1.1,127.8.1.2,127.8.1.3"], issue] * 2:
+        assert "operator.toml.generated" in run_splice(*arguments).stderr
+    assert {file: file.read_text() for file in files} == edits
+
+
+def test_init_adds_a_control_node_to_an_operator_file_without_a_copy(tmp_path: Path) -> None:
+    run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.1")
+    (tmp_path / "operator/operator.toml.generated").unlink()
+    run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.1,127.8.1.2")
+    assert "127.8.1.2:7400" in (tmp_path / "operator/operator.toml").read_text()

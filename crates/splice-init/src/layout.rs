@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use splice_client::OperatorConfig;
 
 use crate::topology::NodeSpec;
 
@@ -38,4 +39,22 @@ pub fn write_atomically(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     fs::write(&temporary_path, contents)
         .and_then(|()| fs::rename(&temporary_path, path))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes `config` to `path`, unless an operator has edited that file. An edit is a difference from
+/// the copy that each call leaves beside it, or from `previous` if there is no copy.
+pub(crate) fn write_operator_config(
+    path: &Path,
+    config: &OperatorConfig,
+    previous: &OperatorConfig,
+) -> Result<()> {
+    let copy_path = path.with_extension("toml.generated");
+    let text = toml::to_string(config)?;
+    let unedited = fs::read(&copy_path).unwrap_or(toml::to_string(previous)?.into_bytes());
+    if !path.exists() || fs::read(path).is_ok_and(|it| it == unedited || it == text.as_bytes()) {
+        write_atomically(path, &text)?;
+    } else {
+        eprintln!("Kept the edited {}. Compare it with {}.", path.display(), copy_path.display());
+    }
+    write_atomically(&copy_path, text)
 }

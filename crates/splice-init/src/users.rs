@@ -42,7 +42,7 @@ pub fn issue_user_key(cluster_directory: &Path, subject: &str) -> Result<PathBuf
     let certificate = intermediate.issue_certificate(&identity, &[], DEFAULT_LIFETIME)?;
     config.credentials.resolve_paths(&directory).write(&ca_pem, &certificate)?;
     let config_file = directory.join("operator.toml");
-    layout::write_atomically(&config_file, toml::to_string(&config)?)?;
+    layout::write_operator_config(&config_file, &config, &config)?;
     // A cluster that is unreachable records the key at its first use.
     let _ = record_key(&config, &config_file);
     Ok(config_file)
