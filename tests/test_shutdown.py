@@ -64,3 +64,18 @@ def test_repeated_command_sends_no_second_signal(tmp_path: Path) -> None:
             second.communicate()
         service = cluster.run_json("service", "get", "waiting")
         assert (second.returncode, service["generation"]) == (0, 1)
+
+
+def test_no_holder_gets_its_signal_before_a_move_can_start(tmp_path: Path) -> None:
+    gate_file = tmp_path / "gate"
+    script = f'while [ -e {gate_file} ]; do sleep 0.1; done; exec "$@"'
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        for index in range(12):
+            command = ["sh", "-c", script, "sh", *LEDGER_COMMAND]
+            create_service(cluster, f"room-{index}", "--", *command)
+        gate_file.touch()
+        with subprocess.Popen([SPLICE_BINARY, *build_stop_arguments(cluster, "host-1")]) as stop:
+            wait_until(lambda: len(cluster.run_json("moves", "list")) >= 8, "the first requests")
+            request_count = len(cluster.run_json("moves", "list"))
+            gate_file.unlink()
+        assert (request_count, stop.returncode) == (8, 0)

@@ -30,8 +30,9 @@ use crate::{
 /// Control avoids the host for this long after `stop_instances` has ended, or until the agent restarts.
 const POWER_OFF_PERIOD: Duration = Duration::from_secs(300);
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
-/// SIGTERM starts a holder's termination timeout, so no more may compete for the other hosts.
-const MAX_TERMINATING_INSTANCES: usize = 32;
+/// SIGTERM starts a holder's termination timeout, so no more get it than the default of control's
+/// `max_moves_per_host` admits at once.
+const MAX_TERMINATING_INSTANCES: usize = 8;
 /// If no instance exits for this long, none can move, and all the others get SIGTERM too.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(22);
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use splice_api::{DEFAULT_TERMINATION_TIMEOUT, MovePhase};
+use splice_api::{DEFAULT_TERMINATION_TIMEOUT, Directive, MovePhase};
 use splice_proto::id::MapVersion;
 
 use super::Observation;
@@ -184,13 +184,29 @@ impl Observation<'_> {
         let last_retry_at_ms = exit_at_ms.saturating_sub(start_ms + HANDOVER_DURATION_MS);
         let elapsed_ms = self.now_ms.saturating_sub(target.launched_at_ms);
         let is_hung = target.launched_at_ms < retry_at_ms
-            && self.has_elapsed(target.launched_at_ms, start_ms + HUNG_START_MARGIN_MS);
-        (is_hung && (retry_at_ms..last_retry_at_ms).contains(&self.now_ms)).then(|| {
+            && (retry_at_ms..last_retry_at_ms).contains(&self.now_ms)
+            && self.has_elapsed(
+                target.launched_at_ms,
+                start_ms * self.count_competing_starts(host) + HUNG_START_MARGIN_MS,
+            );
+        is_hung.then(|| {
             format!(
                 "the instance on host {host} was not ready in {elapsed_ms} ms, and the holder got \
                  SIGTERM"
             )
         })
+    }
+
+    /// Counts the instances on `host` that are starting, or have just started. They may share a core
+    /// or a disk, which slows each start by that factor.
+    fn count_competing_starts(&self, host: &str) -> u64 {
+        let instance_ids = self.map.index.host_instances.get(host).into_iter().flatten();
+        let instances = instance_ids.filter_map(|&id| self.map.find_instance(id));
+        let competitors = instances.filter(|(_, it)| match it.start_duration_ms {
+            Some(start_ms) => self.is_recent(it.launched_at_ms + start_ms, HUNG_START_MARGIN_MS),
+            None => it.pid.is_none() && it.directive == Directive::Run,
+        });
+        competitors.count() as u64
     }
 
     /// Returns whether neither the source of `record` nor its agent has been heard for as long as a

@@ -29,7 +29,11 @@ impl Fleet {
     }
 
     /// Runs while each new instance needs the time that `get_start_ms` gives for its id.
-    fn run_with_slow_starts(&mut self, duration_ms: u64, get_start_ms: impl Fn(InstanceId) -> u64) {
+    pub fn run_with_slow_starts(
+        &mut self,
+        duration_ms: u64,
+        get_start_ms: impl Fn(InstanceId) -> u64,
+    ) {
         let mut launch_times_ms = BTreeMap::new();
         for _ in 0..duration_ms / TICK_MS {
             self.tick();
@@ -176,6 +180,22 @@ fn slow_target_of_a_terminating_holder_is_kept() {
         fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| start_ms);
         assert_eq!(fleet.count_holders_on(&source_host), 0, "{first_start_ms} {start_ms}");
     }
+}
+
+#[test]
+fn targets_that_compete_for_a_host_are_kept() {
+    let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+    for index in 0..24 {
+        let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
+        let host = Some("h0".to_owned());
+        fleet.apply(Command::CreateService(ServiceSpec { host, ..spec })).unwrap();
+        fleet.run_with_slow_starts(1_500, |_| 1_000);
+    }
+    assert_eq!(fleet.count_holders_on("h0"), 24);
+    (0..24).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
+    // The first 8 targets start in 20 s. The others, which are admitted 2 s later, do too.
+    fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| 20_000);
+    assert_eq!(fleet.count_holders_on("h0"), 0);
 }
 
 #[test]
