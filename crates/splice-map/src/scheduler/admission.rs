@@ -174,28 +174,6 @@ impl<'a> MovePlanner<'a, '_> {
         }
     }
 
-    /// Releases the replica at a readdress of the policy, because only a new one has a new address.
-    /// It stays if no host could take the next one, or if that would run an untried program.
-    fn plan_replica_replacement(
-        &mut self,
-        service: &ServiceRecord,
-        record: &MoveRecord,
-    ) -> Option<()> {
-        let epoch = service.replication.replica.as_ref()?.placement.epoch;
-        let operation =
-            self.observation.map.cluster.operations.get(&record.status.operation_id?)?;
-        if operation.kind == OperationKind::PolicyRound
-            && record.request.mode == MoveMode::Readdress
-            && service.replication.is_in_sync()
-            && service.plan_target_build(record) == service.revisions.running
-            && self.capacity.can_replace_replica(service)
-        {
-            let step = ReplicaStep::Release { epoch };
-            self.decisions.push(Decision::Replicate { service_id: service.id(), step });
-        }
-        Some(())
-    }
-
     /// Turns a move of the policy into a readdress if no other host can take its service.
     fn plan_fallback_readdress(
         &mut self,
@@ -279,7 +257,6 @@ impl<'a> MovePlanner<'a, '_> {
                         let step = ReplicaStep::LaunchNext { host: host.to_owned() };
                         self.decisions.push(Decision::Replicate { service_id, step });
                     }
-                    self.plan_replica_replacement(service, record);
                 }
                 // Smaller moves must not keep overtaking one that needs the whole budget.
                 Err(Blocker::TransferBudget(host)) if host == key.1 => continue,

@@ -175,8 +175,7 @@ pub enum ReplicaStep {
     LaunchNext {
         host: String,
     },
-    /// Releases the replica of `epoch`, because a target on its host may wait for a lock that it has,
-    /// or because the reshuffle policy replaces its address.
+    /// Releases the replica of `epoch`, because a target on its host may wait for a lock that it has.
     Release {
         epoch: Epoch,
     },
@@ -282,11 +281,7 @@ impl ServiceRecord {
                 self.launch_replica(&host, cluster);
             }
             ReplicaStep::Release { epoch } => {
-                let is_readdress = (self.get_active_move().and_then(MoveRecord::target))
-                    .is_some_and(|it| {
-                        self.is_holder(it.instance_id) && self.route.pending.is_none()
-                    });
-                if (is_readdress || self.get_successor().is_some_and(|target| target.pid.is_none()))
+                if self.get_successor().is_some_and(|target| target.pid.is_none())
                     && self.replication.find_replica(epoch).is_some()
                 {
                     self.release_replica(cluster);

@@ -124,28 +124,22 @@ fn service_that_is_selected_during_a_round_keeps_no_address_for_longer() {
 }
 
 #[test]
-fn policy_that_readdresses_replaces_a_replica_if_a_host_can_take_the_next() {
-    for is_cordoned in [false, true] {
-        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
-        let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
-        fleet.apply(Command::CreateService(spec)).unwrap();
-        fleet.run_for(1_000);
-        let Instance { instance_id: holder_id, .. } = fleet.get_holder("s0");
-        let replica = fleet.get_service("s0").replicas.remove(0);
-        for instance_id in [holder_id, replica.instance_id] {
-            fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
-        }
-        fleet.apply(Command::CordonHost { name: replica.host, is_cordoned }).unwrap();
-        let policy =
-            ReshufflePolicy { interval_ms: 4_000, mode: MoveMode::Readdress, ..Default::default() };
-        let update = PolicyUpdate { policy: Some(policy), expected_version: None };
-        fleet.apply(Command::SetPolicy(update)).unwrap();
-        fleet.run_for(4_500);
-        fleet.apply(Command::SetPolicy(PolicyUpdate::default())).unwrap();
-        fleet.run_for(1_000);
-        let current = fleet.get_service("s0").replicas.remove(0);
-        assert_eq!(current.state, ReplicaState::InSync);
-        assert_eq!(current.instance_id == replica.instance_id, is_cordoned);
-        assert_eq!(fleet.get_holder("s0").instance_id, holder_id);
+fn policy_keeps_a_replica_while_no_other_instance_can_start() {
+    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+    let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    fleet.run_for(1_000);
+    let replica_id = fleet.get_service("s0").replicas[0].instance_id;
+    for instance_id in [fleet.get_holder("s0").instance_id, replica_id] {
+        fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
     }
+    let epoch = fleet.get_service("s0").epoch;
+    let policy =
+        ReshufflePolicy { interval_ms: 4_000, mode: MoveMode::Readdress, ..Default::default() };
+    let update = PolicyUpdate { policy: Some(policy), expected_version: None };
+    fleet.apply(Command::SetPolicy(update)).unwrap();
+    fleet.run_with_slow_starts(9_000, |_| u64::MAX);
+    let service = fleet.get_service("s0");
+    assert!(service.epoch > epoch);
+    assert_eq!(service.replicas[0].instance_id, replica_id);
 }

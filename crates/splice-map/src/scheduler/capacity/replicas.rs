@@ -59,19 +59,6 @@ impl<'a> Capacity<'a> {
         self.charge_arrival(host, self.observation.estimate_state_bytes(service), 0);
     }
 
-    /// Returns whether a host could take the next replica of `service`, once the current one is gone.
-    pub fn can_replace_replica(&self, service: &ServiceRecord) -> bool {
-        let get_usage = |instance: Option<&InstanceRecord>| {
-            self.host_indexes.get(instance?.host.as_str()).map(|&index| &self.hosts[index])
-        };
-        let state_bytes = self.observation.estimate_state_bytes(service);
-        get_usage(service.get_replica())
-            .is_some_and(|it| it.is_live && !it.is_cordoned && !it.is_unreliable)
-            || get_usage(service.get_holder()).is_some_and(|source| {
-                self.select_replica_host(service, source, state_bytes, true).is_ok()
-            })
-    }
-
     /// Returns whether the replica of `service` has the address or the instance slot without which
     /// `request` cannot be admitted.
     pub fn is_blocked_by_replica(&self, service: &'a ServiceRecord, request: &MoveRequest) -> bool {
