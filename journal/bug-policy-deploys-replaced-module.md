@@ -9,7 +9,7 @@ shell wrapper, and its pattern of imports knew neither comments nor continuation
 same search for missed forms added `import *`, imports after `;` or `:`, `import_module` with a literal, compiled
 modules, `.pth` files, and for Node comments, template literals and TypeScript sources.
 
-**Cost.** A program with such an import counts as replaced once its agents are upgraded, so the policy only readdresses
-it until a reshuffle or rollout.
+**Cost.** A program that 0.3.0 started is covered only from its next change, move by an operator, or rollout
+([why](bug-agent-upgrade-changes-digest.md)).
 
 **Test.** `digest_covers_each_form_of_a_literal_import`.

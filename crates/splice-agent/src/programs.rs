@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use splice_api::AgentInstance;
 
-use self::libraries::{Import, list_libraries, read_imports};
+use self::libraries::{Import, ImportRules, list_libraries, read_imports};
 
 /// Lists further files of a service's program, separated by colons.
 const PROGRAM_FILES_VARIABLE: &str = "SPLICE_PROGRAM_FILES";
@@ -39,7 +39,8 @@ type ProgramFile = (PathBuf, Metadata);
 #[derive(Clone, Default)]
 struct FileSummary {
     checksum: u32,
-    imports: Arc<[Import]>,
+    /// Indexed by [`ImportRules`].
+    imports: Arc<[OnceLock<Arc<[Import]>>; 2]>,
 }
 
 /// Reads each version of a file once, however many launches need it at the same time.
@@ -51,16 +52,26 @@ pub(crate) struct ProgramDigests {
 impl ProgramDigests {
     /// Returns the digest of the files that the command of `assignment` would run. It is never 0.
     ///
-    /// Release 0.2.0 left libraries out, and a program that it started stays tried until it changes.
+    /// Earlier releases covered fewer files, and a program that one of them started stays tried
+    /// until such a file changes. Release 0.2.0 left all libraries out.
     pub fn compute_digest(&self, assignment: &AgentInstance) -> u64 {
-        let mut files = list_program_files(assignment);
-        let digest_without_libraries = self.hash_files(&files);
-        if assignment.program_digest == Some(digest_without_libraries) {
-            return digest_without_libraries;
-        }
-        let get_imports = |file: &ProgramFile| self.get_summary(file).unwrap_or_default().imports;
-        files.extend(list_libraries(assignment, &files, get_imports));
-        self.hash_files(&files)
+        let programs = list_program_files(assignment);
+        let hash_with_libraries = |rules| {
+            let get_imports = |file: &ProgramFile| {
+                let imports = self.get_summary(file).unwrap_or_default().imports;
+                let read_file = || read_imports(&file.0, rules).unwrap_or_default().into();
+                imports[rules as usize].get_or_init(read_file).clone()
+            };
+            let libraries = list_libraries(assignment, &programs, rules, get_imports);
+            self.hash_files(&[&programs[..], &libraries].concat())
+        };
+        let digest = hash_with_libraries(ImportRules::Current);
+        let is_earlier_digest = |&expected: &u64| {
+            ![0, digest].contains(&expected)
+                && (expected == self.hash_files(&programs)
+                    || expected == hash_with_libraries(ImportRules::Release0_3))
+        };
+        assignment.program_digest.filter(is_earlier_digest).unwrap_or(digest)
     }
 
     fn hash_files(&self, files: &[ProgramFile]) -> u64 {
@@ -90,7 +101,7 @@ impl ProgramDigests {
         drop(summaries);
         let summary = entry.get_or_init(|| {
             let checksum = read_checksum(path).ok()?;
-            Some(FileSummary { checksum, imports: read_imports(path).unwrap_or_default().into() })
+            Some(FileSummary { checksum, imports: Arc::default() })
         });
         if summary.is_none() {
             self.summaries.lock().remove(&version);
@@ -197,7 +208,7 @@ mod tests {
     ];
 
     fn compute_digest(command: &[&str], changed_file: &str) -> u64 {
-        compute_digest_in(tempfile::tempdir().unwrap().path(), &[], command, changed_file)
+        compute_digest_in(tempfile::tempdir().unwrap().path(), &[], command, changed_file, None)
     }
 
     /// Returns the digest of `command` in `directory`, in which only `changed_file` differs.
@@ -206,6 +217,7 @@ mod tests {
         extra_files: &[(&str, &str)],
         command: &[&str],
         changed_file: &str,
+        program_digest: Option<u64>,
     ) -> u64 {
         for &(name, content) in FILES.iter().chain(extra_files) {
             let path = directory.join(name);
@@ -230,7 +242,7 @@ mod tests {
             addresses: Vec::new(),
             directive: Directive::Run,
             pid: None,
-            program_digest: None,
+            program_digest,
             is_redirect_extended: false,
         })
     }
@@ -262,6 +274,59 @@ mod tests {
     }
 
     #[test]
+    fn comment_or_message_adds_no_data_file() {
+        for source in [
+            "/** Loads the scores from `./scores.json`. */",
+            "/*\r\n * import scores from './scores.json'\r\n */",
+            "load('a'); // Not require('./scores'), which caches.",
+            "console.log('Loaded from \"./scores.json\"', db.from('./scores.json'))",
+        ] {
+            let (directory, files) =
+                (tempfile::tempdir().unwrap(), [("main.js", source), ("scores.json", "")]);
+            let [changed, unchanged] = ["scores.json", ""]
+                .map(|it| compute_digest_in(directory.path(), &files, &["main.js"], it, None));
+            assert_eq!(changed, unchanged, "{source:?}");
+        }
+    }
+
+    #[test]
+    fn digest_of_release_0_3_holds_until_one_of_its_files_changes() {
+        let files = [
+            ("main.py", "from star import *\nimport compiled, editable, installed"),
+            ("star.py", ""),
+            ("compiled.abi3.so", ""),
+            ("venv/pyvenv.cfg", ""),
+            ("venv/bin/entry.sh", ""),
+            ("venv/lib/python3/site-packages/installed.py", ""),
+            ("venv/lib/python3/site-packages/editable.pth", "../../../../source"),
+            ("source/editable.py", ""),
+            ("main.js", "// Taken from './server'\nimport './typed.js'; import './source'"),
+            ("typed.ts", ""),
+            ("source/index.ts", ""),
+        ];
+        let installed_module = files[5].0;
+        let command = ["main.py", "main.js", "venv/bin/entry.sh"];
+        let directory = tempfile::tempdir().unwrap();
+        let compute_digest = |changed_file, expected| {
+            compute_digest_in(directory.path(), &files, &command, changed_file, expected)
+        };
+        let current_digest = compute_digest("", None);
+        let released_files = command.iter().chain([
+            &"package-lock.json",
+            &"opt/splice",
+            &installed_module,
+            &"server",
+        ]);
+        let released_files = released_files.map(|name| directory.path().join(name));
+        let released_files = released_files.map(|it| (it.clone(), it.metadata().unwrap()));
+        let released_digest = ProgramDigests::default().hash_files(&Vec::from_iter(released_files));
+        assert_ne!(released_digest, current_digest);
+        assert_eq!(compute_digest("", Some(released_digest)), released_digest);
+        let changed_digest = compute_digest(installed_module, None);
+        assert_eq!(compute_digest(installed_module, Some(released_digest)), changed_digest);
+    }
+
+    #[test]
     fn digest_covers_each_form_of_a_literal_import() {
         const MODULE: &str = "game/score.py";
         const INSTALLED_MODULE: &str = "venv/lib/python3/site-packages/installed.py";
@@ -286,6 +351,9 @@ mod tests {
             ("game/main.py", "from .import score", MODULE),
             ("run/www", "#!/usr/bin/env node\nrequire('../lib/a')", "lib/a.js"),
             ("main.js", "import(/* chunk */ `./lib/a.js`)", "lib/a.js"),
+            ("main.js", "import b, { // it's a\n a } from './lib/a.js'", "lib/a.js"),
+            ("main.js", "export*from'./lib/a.js'", "lib/a.js"),
+            ("main.js", "f(' /*', `${a}/*`, `http://a`); import './lib/a.js' /**/", "lib/a.js"),
             ("main.ts", "import { b } from './lib/typed.js'", "lib/typed.ts"),
         ] {
             let directory = tempfile::tempdir().unwrap();
@@ -297,8 +365,9 @@ mod tests {
                 ("venv/pyvenv.cfg", ""),
                 ("venv/lib/python3/site-packages/editable.pth", path_file.as_str()),
             ];
-            let [changed, unchanged] = [module, ""]
-                .map(|it| compute_digest_in(directory.path(), &files, &["node", program], it));
+            let [changed, unchanged] = [module, ""].map(|it| {
+                compute_digest_in(directory.path(), &files, &["node", program], it, None)
+            });
             assert_ne!(changed, unchanged, "{source:?}");
         }
     }

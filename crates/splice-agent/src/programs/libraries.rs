@@ -3,6 +3,8 @@
 //! The system's own directories are not searched: hosts are patched one at a time, and would then
 //! never agree on a program. A library that is missed is still subject to the watch of tried builds.
 
+mod release_0_3;
+
 use std::{
     collections::{HashMap, HashSet},
     ffi::OsString,
@@ -22,8 +24,7 @@ use super::{ProgramFile, open_file};
 /// The files nearest to the program count, up to this number.
 const MAX_LIBRARY_COUNT: usize = 4096;
 const MAX_SOURCE_BYTES: u64 = 8 << 20;
-const NODE_SUFFIXES: [&str; 9] =
-    ["", ".js", ".cjs", ".mjs", ".ts", ".json", ".node", "/index.js", "/index.ts"];
+const NODE_SUFFIXES: [&str; 8] = ["", ".js", ".cjs", ".mjs", ".ts", ".json", ".node", "/index.js"];
 
 /// Also matches the continuation of a line.
 static PYTHON_COMMENT: LazyLock<Regex> =
@@ -36,9 +37,20 @@ static PYTHON_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
     ))
     .expect("the pattern is valid")
 });
+/// A comment must follow a delimiter, which a URL or a glob in a template literal does not.
+static NODE_STRING_OR_COMMENT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(concat!(
+        r#""(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'"#,
+        r"|(?:^|[\s\u{feff}(),;{])(?://.*|/\*(?s:.*?)\*/)+"
+    ))
+    .expect("the pattern is valid")
+});
 static NODE_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"\b(?:require|import|from)\s*\(?(?:\s|/\*.*?\*/|//.*\n)*["'`]([^"'`\s]+)["'`]"#)
-        .expect("the pattern is valid")
+    Regex::new(concat!(
+        r#"(?-u:\b)(?:(?:import|export)(?-u:\b)[\w$\s,*]*(?:\{[^{}]*\}\s*)?from\s*["']"#,
+        r#"|import\s*["']|(?:require|import)\s*\(\s*["'`])([^"'`\s]+)["'`]"#
+    ))
+    .expect("the pattern is valid")
 });
 static PACKAGE_ENTRY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""([\w./-]+\.[cm]?js)""#).expect("the pattern is valid"));
@@ -46,6 +58,13 @@ static WRAPPED_PROGRAM: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r#"([\w./-]*(?:\bsplice|\.(?:py|[cm]?js)))(?:[\s"';}]|$)"#)
         .expect("the pattern is valid")
 });
+
+/// Selects the imports that count.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ImportRules {
+    Current,
+    Release0_3,
+}
 
 /// What a file names as a dependency.
 pub(super) enum Import {
@@ -63,6 +82,7 @@ pub(super) enum Import {
 }
 
 struct Resolver {
+    rules: ImportRules,
     python_roots: Vec<PathBuf>,
     node_roots: Vec<PathBuf>,
     library_roots: Vec<PathBuf>,
@@ -80,9 +100,10 @@ struct Resolver {
 pub(super) fn list_libraries(
     assignment: &AgentInstance,
     programs: &[ProgramFile],
+    rules: ImportRules,
     get_imports: impl Fn(&ProgramFile) -> Arc<[Import]>,
 ) -> Vec<ProgramFile> {
-    let mut resolver = Resolver::new(assignment, programs);
+    let mut resolver = Resolver::new(assignment, programs, rules);
     // As in `python -m app` and `uvicorn app:api`.
     for module in assignment.command.iter().filter_map(|word| word.split(':').next()) {
         if module.chars().all(|it| it.is_alphanumeric() || "_.".contains(it)) {
@@ -103,7 +124,10 @@ pub(super) fn list_libraries(
         let path = if imports.is_empty() { None } else { file.0.canonicalize().ok() };
         if let Some(directory) = path.as_deref().and_then(Path::parent) {
             // An entry script has no extension.
-            if index < programs.len() && imports.iter().any(|it| matches!(it, Import::Python(_))) {
+            if rules == ImportRules::Current
+                && index < programs.len()
+                && imports.iter().any(|it| matches!(it, Import::Python(_)))
+            {
                 resolver.add_python_roots([directory.to_owned()]);
             }
             imports.iter().for_each(|import| resolver.add_import(import, directory));
@@ -113,15 +137,16 @@ pub(super) fn list_libraries(
     resolver.libraries
 }
 
-pub(super) fn read_imports(path: &Path) -> Option<Vec<Import>> {
+pub(super) fn read_imports(path: &Path, rules: ImportRules) -> Option<Vec<Import>> {
+    if rules == ImportRules::Release0_3 {
+        return release_0_3::read_imports(path);
+    }
     let file = open_file(path).ok()?;
     let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
     Some(match &*extension {
         "py" => list_python_imports(&read_source(file)?),
         "cjs" | "cts" | "js" | "mjs" | "mts" | "ts" => list_node_imports(&read_source(file)?),
-        _ if path.ends_with("package.json") => (PACKAGE_ENTRY.captures_iter(&read_source(file)?))
-            .map(|it| Import::Node(format!("./{}", &it[1])))
-            .collect(),
+        _ if path.ends_with("package.json") => list_package_entries(&read_source(file)?),
         _ if has_prefix(&file, &elf::ELFMAG) => read_needed_libraries(file)?,
         "sh" => list_wrapped_programs(&read_source(file)?),
         _ if extension.is_empty() || has_prefix(&file, b"#!") => {
@@ -150,7 +175,14 @@ fn list_script_imports(source: &str) -> Vec<Import> {
 fn list_python_imports(source: &str) -> Vec<Import> {
     let interpreter = get_shebang(source).and_then(|line| line.split_whitespace().next());
     let mut imports = Vec::from_iter(interpreter.map(|path| Import::Interpreter(path.into())));
-    for found in PYTHON_IMPORT.captures_iter(&PYTHON_COMMENT.replace_all(source, " ")) {
+    imports.extend(list_matched_modules(&PYTHON_IMPORT, &PYTHON_COMMENT.replace_all(source, " ")));
+    imports
+}
+
+/// The first group of `pattern` is a Python package, and a later one lists names in it.
+fn list_matched_modules(pattern: &Regex, source: &str) -> Vec<Import> {
+    let mut imports = Vec::new();
+    for found in pattern.captures_iter(source) {
         let package = found.get(1).map_or("", |it| it.as_str());
         let separator = if package.is_empty() || package.ends_with('.') { "" } else { "." };
         let names = found.get(2).or(found.get(3)).map_or("", |it| it.as_str());
@@ -162,7 +194,20 @@ fn list_python_imports(source: &str) -> Vec<Import> {
 }
 
 fn list_node_imports(source: &str) -> Vec<Import> {
-    NODE_IMPORT.captures_iter(source).map(|it| Import::Node(it[1].into())).collect()
+    let (mut code, mut copied_len) = (String::with_capacity(source.len()), 0);
+    for found in NODE_STRING_OR_COMMENT.find_iter(source) {
+        if !found.as_str().starts_with(['"', '\'']) {
+            let delimiter_len = found.as_str().find('/').unwrap_or_default();
+            code.extend([&source[copied_len..found.start() + delimiter_len], " "]);
+            copied_len = found.end();
+        }
+    }
+    code.push_str(&source[copied_len..]);
+    NODE_IMPORT.captures_iter(&code).map(|it| Import::Node(it[1].into())).collect()
+}
+
+fn list_package_entries(source: &str) -> Vec<Import> {
+    PACKAGE_ENTRY.captures_iter(source).map(|it| Import::Node(format!("./{}", &it[1]))).collect()
 }
 
 fn get_shebang(source: &str) -> Option<&str> {
@@ -208,7 +253,7 @@ fn read_needed_libraries(file: File) -> Option<Vec<Import>> {
 }
 
 impl Resolver {
-    fn new(assignment: &AgentInstance, programs: &[ProgramFile]) -> Self {
+    fn new(assignment: &AgentInstance, programs: &[ProgramFile], rules: ImportRules) -> Self {
         let working_directory = assignment.working_directory.as_deref().map(PathBuf::from);
         let list_roots = |variable: &str| -> Vec<_> {
             let value = (assignment.environment.get(variable).map(Into::into))
@@ -222,8 +267,10 @@ impl Resolver {
             .filter_map(|(path, _)| Some(path.canonicalize().ok()?.parent()?.to_owned()))
             .collect();
         python_roots.extend(working_directory.clone().into_iter().chain(list_roots("PYTHONPATH")));
-        python_roots.extend(programs.iter().filter_map(|it| list_package_roots(&it.0)).flatten());
+        python_roots
+            .extend(programs.iter().filter_map(|it| list_package_roots(&it.0, rules)).flatten());
         Self {
+            rules,
             python_roots,
             node_roots: list_roots("NODE_PATH"),
             library_roots: list_roots("LD_LIBRARY_PATH"),
@@ -241,7 +288,7 @@ impl Resolver {
         match import {
             Import::Python(name) => self.add_python_module(name, directory),
             Import::Interpreter(path) => {
-                self.add_python_roots(list_package_roots(path).unwrap_or_default())
+                self.add_python_roots(list_package_roots(path, self.rules).unwrap_or_default())
             }
             Import::Node(name) if name.starts_with(['.', '/']) => {
                 self.add_node_file(&directory.join(name))
@@ -313,7 +360,9 @@ impl Resolver {
         let is_package = path.is_dir();
         self.visited_modules.insert(path.into(), is_package);
         self.add_file(path.with_extension("py"));
-        self.add_extension_modules(path);
+        if self.rules == ImportRules::Current {
+            self.add_extension_modules(path);
+        }
         if is_package {
             self.add_file(path.join("__init__.py"));
         }
@@ -337,9 +386,12 @@ impl Resolver {
             candidate.push(suffix);
             self.add_file(candidate.into());
         }
-        // TypeScript imports a source by the name of its output.
-        if has_extension(&path, "js") && !path.exists() {
-            self.add_file(path.with_extension("ts"));
+        if self.rules == ImportRules::Current {
+            self.add_file(path.join("index.ts"));
+            // TypeScript imports a source by the name of its output.
+            if has_extension(&path, "js") && !path.exists() {
+                self.add_file(path.with_extension("ts"));
+            }
         }
     }
 
@@ -368,12 +420,15 @@ fn normalize_path(path: &Path) -> PathBuf {
 
 /// Returns the packages of the Python virtual environment that contains `executable`, and the
 /// directories that its `.pth` files add, as for an editable installation.
-fn list_package_roots(executable: &Path) -> Option<Vec<PathBuf>> {
+fn list_package_roots(executable: &Path, rules: ImportRules) -> Option<Vec<PathBuf>> {
     let root = executable.parent()?.parent().filter(|root| root.join("pyvenv.cfg").exists())?;
     let candidates =
         list_directory(&root.join("lib")).into_iter().map(|it| it.join("site-packages"));
     let site_packages = candidates.filter(|path| path.is_dir()).max()?;
     let mut roots = vec![site_packages.clone()];
+    if rules == ImportRules::Release0_3 {
+        return Some(roots);
+    }
     for path in list_directory(&site_packages).iter().filter(|it| has_extension(it, "pth")) {
         let text = open_file(path).ok().and_then(read_source).unwrap_or_default();
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
