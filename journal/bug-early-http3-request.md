@@ -9,6 +9,6 @@ A request in the same packet as SETTINGS was not checked.
 frame type is passed on, as another protocol needs. A second tester, a model, got a request through that way, so the stream is now
 rejected once the type turns out to start a request.
 
-**Cost.** Another protocol that uses the identifier `h3` has a stream withheld or refused if it starts like a HEADERS or reserved frame, or ends within its first variable-length integer.
+**Cost.** It [broke other protocols](bug-other-protocol-under-h3.md) that use the identifier `h3`.
 
 **Test.** `tests/test_http3.py`.

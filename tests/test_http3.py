@@ -93,7 +93,13 @@ def test_request_for_another_service_gets_status_421(client: QuicClient) -> None
             )
 
 
-def test_interleaved_heads_of_all_streams_reach_the_service(client: QuicClient) -> None:
+@pytest.mark.parametrize("has_settings", [False, True])
+def test_interleaved_heads_of_all_streams_reach_the_service(
+    client: QuicClient, has_settings: bool
+) -> None:
+    if has_settings:
+        client.quic.send_stream_data(client.open_stream(True), bytes([0, 4, 0]))
+        client.run_until(lambda: bool(client.streams[3].data))
     _, section = Encoder().encode(0, [(b":authority", b"shop.test")])
     request = encode_frame(
         FrameType.HEADERS, section + b"\x55" + encode_literal(0, 0x7F, bytes(3500))
@@ -122,3 +128,31 @@ def test_early_request_that_is_split_inside_its_first_frame_type_is_rejected(
     client.run_until(lambda: streams[0].reset_code is not None or streams[0].is_finished)
     assert (bytes(streams[0].data), streams[0].reset_code) == (request[:1], 0x10B)
     client.run_until(lambda: streams[1].data == b"other protocol")
+
+
+def test_early_request_is_checked_wherever_it_is_split(client: QuicClient) -> None:
+    for authority in (b"shop.test", b"bank.test"):
+        _, section = Encoder().encode(0, [(b":authority", authority)])
+        request = encode_frame(0x21, b"abc") + encode_frame(FrameType.HEADERS, section)
+        for index in range(1, len(request)):
+            stream_id = client.open_stream()
+            stream, start = client.streams[stream_id], request[:index]
+            client.quic.send_stream_data(stream_id, start)
+            client.run_until(lambda stream=stream, start=start: stream.data == start)
+            client.quic.send_stream_data(stream_id, request[index:])
+            expected = (request, None) if authority == b"shop.test" else (start, 0x10B)
+            client.run_until(lambda it=stream: it.reset_code is not None or it.data == request)
+            assert (stream.data, stream.reset_code) == expected
+
+
+def test_another_protocol_gets_streams_that_start_like_a_request(client: QuicClient) -> None:
+    large_frame = b"\xbf\xff\xff\xff" + b"x" * 600_000
+    messages = [b"\1", b"\1hello", b"\1\2hi", b"!join\n", b"\1" + large_frame, b"!" + large_frame]
+    for has_fin in (False, True):
+        for message in messages + [b""] * has_fin:
+            stream_id = client.open_stream()
+            stream = client.streams[stream_id]
+            client.quic.send_stream_data(stream_id, message, end_stream=has_fin)
+            client.run_until(lambda stream=stream, message=message: stream.data == message)
+            if has_fin:
+                wait_for_end(client, stream_id)

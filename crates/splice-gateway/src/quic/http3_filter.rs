@@ -2,6 +2,9 @@
 //!
 //! A browser reuses a connection for every name that its certificate covers (RFC 9114, section 3.3).
 //! So a request stream reaches the service only once its head has named that service.
+//!
+//! Another protocol may use the identifier `h3` too. Until either side sends SETTINGS, a stream is
+//! therefore passed on as it arrives, except for the bytes that would complete a misdirected head.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,7 +16,7 @@ use quinn_proto::{Dir, StreamId, VarInt};
 use splice_gateway_core::{Destination, Directory, http::AuthorityDecoder};
 use splice_proto::{budget::Reservation, id::ServiceId};
 
-use super::{QuicResources, connection::Connection, hello::read_varint};
+use super::{QuicResources, connection::Connection, frame_scan::InputEnd, hello::read_varint};
 
 const CONTROL_STREAM: u8 = 0;
 const ENCODER_STREAM: u8 = 2;
@@ -37,7 +40,7 @@ pub(super) struct Http3Filter {
     directory: Arc<Directory>,
     destination: Destination,
     service_id: ServiceId,
-    /// The client has sent SETTINGS. Another protocol may use the identifier `h3` too.
+    /// Either side has sent SETTINGS.
     is_http3: bool,
     /// `None` once it has exceeded its limit, after which every request is rejected.
     decoder: Option<AuthorityDecoder>,
@@ -48,10 +51,47 @@ pub(super) struct Http3Filter {
     /// Checked bytes that the service has not read.
     accepted_heads: BTreeMap<StreamId, Vec<u8>>,
     accepted_ids: VecDeque<StreamId>,
-    /// The start of each stream that was accepted inside its first variable-length integer.
-    partial_types: BTreeMap<StreamId, Vec<u8>>,
+    /// The ends that were read with an accepted head.
+    accepted_ends: BTreeMap<StreamId, InputEnd>,
+    early_heads: BTreeMap<StreamId, EarlyHead>,
     reservation: Reservation,
     max_heads_len: usize,
+}
+
+/// The incomplete head of a stream that was accepted before SETTINGS.
+#[derive(Default)]
+struct EarlyHead {
+    /// A copy of the current frame.
+    frame: Vec<u8>,
+    /// The remaining payload of a reserved frame, which is not copied.
+    skipped_len: usize,
+}
+
+impl EarlyHead {
+    /// Appends `data`, and drops the reserved frames at the start.
+    fn push_bytes(&mut self, data: &[u8]) {
+        self.frame.extend(data);
+        let mut input = &self.frame[..];
+        loop {
+            let len = self.skipped_len.min(input.len());
+            (input, self.skipped_len) = (&input[len..], self.skipped_len - len);
+            let mut payload = input;
+            match (read_varint(&mut payload), read_varint(&mut payload)) {
+                (Some(kind), Some(len)) if kind != HEADERS_FRAME && can_start_request(kind) => {
+                    (input, self.skipped_len) = (payload, len);
+                }
+                _ => break,
+            }
+        }
+        self.frame.drain(..self.frame.len() - input.len());
+    }
+
+    /// Returns whether the field section would need a dynamic table, which only SETTINGS can allow.
+    fn has_insert_count(&self) -> bool {
+        let mut input = &self.frame[..];
+        read_varint(&mut input).and_then(|_| read_varint(&mut input)).is_some()
+            && input.first().is_some_and(|&byte| byte != 0)
+    }
 }
 
 enum Head<'a> {
@@ -79,7 +119,8 @@ impl Http3Filter {
             unchecked_heads: BTreeMap::new(),
             accepted_heads: BTreeMap::new(),
             accepted_ids: VecDeque::new(),
-            partial_types: BTreeMap::new(),
+            accepted_ends: BTreeMap::new(),
+            early_heads: BTreeMap::new(),
             reservation: resources.buffer_pool.create_reservation(),
             max_heads_len: MAX_HEAD_LEN.max(resources.buffer_pool.limit() / 4),
         }
@@ -109,20 +150,13 @@ impl Http3Filter {
         let is_misdirected = loop {
             let is_waiting = match (parse_head(&head), &self.decoder) {
                 (Head::Other, _) => break Some(false),
-                (_, None) => break None,
-                (Head::Request(section), Some(decoder)) => {
-                    match decoder.decode_authority(section) {
-                        Some(authority) => {
-                            let authority = String::from_utf8_lossy(&authority);
-                            break Some(self.directory.is_misdirected(
-                                &self.destination,
-                                self.service_id,
-                                &authority,
-                                "",
-                            ));
-                        }
-                        None => true,
-                    }
+                (_, None) if self.is_http3 => break None,
+                (Head::Request(section), _) => match self.is_misdirected(section) {
+                    None => true,
+                    is_misdirected => break is_misdirected,
+                },
+                (Head::Incomplete(missing_len), _) if !self.is_http3 && missing_len > BASE_LEN => {
+                    true
                 }
                 (Head::Incomplete(missing_len), _) => {
                     let (previous_len, mut has_space) = (head.len(), true);
@@ -132,6 +166,10 @@ impl Http3Filter {
                             && self.reserve_bytes(data.len());
                         head.extend(data.iter().filter(|_| has_space));
                     });
+                    if let Some(end) = end.filter(|_| has_space && !self.is_http3) {
+                        self.accepted_ends.insert(id, end);
+                        break Some(false);
+                    }
                     if end.is_some() || !has_space {
                         break None;
                     }
@@ -139,10 +177,9 @@ impl Http3Filter {
                 }
             };
             if is_waiting {
-                // Another protocol's message may be shorter than a frame type.
-                if !self.is_http3 && !head.is_empty() && read_varint(&mut &head[..]).is_none() {
-                    self.partial_types.insert(id, head.clone());
-                    break Some(false);
+                if !self.is_http3 {
+                    self.early_heads.insert(id, EarlyHead::default());
+                    break self.check_early_input(id, &head).then_some(false);
                 }
                 self.unchecked_heads.insert(id, head);
                 return true;
@@ -168,21 +205,40 @@ impl Http3Filter {
         Some(head)
     }
 
-    /// Follows a stream's input until its first frame type is complete. Returns false if `data`
-    /// reveals an unchecked request, which must not reach the service.
-    pub(super) fn check_frame_type(&mut self, id: StreamId, data: &[u8]) -> bool {
-        let Some(mut start) = self.partial_types.remove(&id) else { return true };
-        start.extend(data.iter().take(size_of::<u64>()));
-        match read_varint(&mut &start[..]) {
-            Some(kind) => !can_start_request(kind),
-            None => self.partial_types.insert(id, start).is_none(),
+    /// Follows the input of an accepted stream until its head is complete. Returns false if `data`
+    /// must not reach the service.
+    pub(super) fn check_early_input(&mut self, id: StreamId, data: &[u8]) -> bool {
+        let Some(mut head) = self.early_heads.remove(&id) else { return true };
+        self.reservation.shrink(head.frame.len());
+        head.push_bytes(data);
+        match parse_head(&head.frame) {
+            Head::Other => true,
+            _ if !self.is_http3 && head.has_insert_count() => true,
+            Head::Request(section) => match self.is_misdirected(section) {
+                Some(is_misdirected) => !is_misdirected,
+                None => !self.is_http3 && self.decoder.is_some(),
+            },
+            Head::Incomplete(_) => {
+                let len = head.frame.len();
+                let has_space = len <= MAX_HEAD_LEN && self.reserve_bytes(len);
+                if has_space {
+                    self.early_heads.insert(id, head);
+                }
+                has_space
+            }
         }
+    }
+
+    /// Returns the end of a stream's input, if quinn has already reported it.
+    pub(super) fn take_end(&mut self, id: StreamId) -> Option<InputEnd> {
+        self.accepted_ends.remove(&id)
     }
 
     /// Forgets a stream whose input has ended.
     pub(super) fn remove_stream(&mut self, id: StreamId) {
         self.take_head(id, usize::MAX);
-        self.partial_types.remove(&id);
+        self.take_end(id);
+        self.reservation.shrink(self.early_heads.remove(&id).map_or(0, |head| head.frame.len()));
     }
 
     pub(super) fn has_head(&self, id: StreamId) -> bool {
@@ -204,10 +260,18 @@ impl Http3Filter {
                 self.has_new_entries = true;
             }
             (false, [CONTROL_STREAM, SETTINGS_FRAME, frame @ ..], Some(decoder)) => {
+                self.is_http3 = true;
                 decoder.max_table_capacity = find_table_capacity(frame).unwrap_or(0);
             }
             _ => {}
         }
+    }
+
+    /// Returns `None` if `section` is malformed, or needs entries that have not arrived.
+    fn is_misdirected(&self, section: &[u8]) -> Option<bool> {
+        let authority = self.decoder.as_ref()?.decode_authority(section)?;
+        let authority = String::from_utf8_lossy(&authority);
+        Some(self.directory.is_misdirected(&self.destination, self.service_id, &authority, ""))
     }
 
     fn reserve_bytes(&mut self, len: usize) -> bool {

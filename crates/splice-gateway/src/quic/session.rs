@@ -158,16 +158,17 @@ impl Session {
                 return None;
             }
         }
+        let early_end = self.http3.as_mut().and_then(|it| it.take_end(id));
         let mut is_refused = false;
         let handle_data = |data: &[u8]| {
-            is_refused |= self.http3.as_mut().is_some_and(|it| !it.check_frame_type(id, data));
+            is_refused |= self.http3.as_mut().is_some_and(|it| !it.check_early_input(id, data));
             self.http3.iter_mut().for_each(|it| it.observe_bytes(id, data));
             self.flow_control.read_len += data.len();
             if !is_refused {
                 handle_data(data);
             }
         };
-        let mut end = self.quic.read_stream(id, limit, handle_data);
+        let mut end = early_end.or_else(|| self.quic.read_stream(id, limit, handle_data));
         if is_refused {
             refuse_stream(&mut self.quic, id, false);
             end = Some(InputEnd::Reset(H3_REQUEST_REJECTED.into()));
