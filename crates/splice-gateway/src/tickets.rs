@@ -21,6 +21,8 @@ const FETCH_INTERVAL: Duration = Duration::from_secs(10);
 const ACTIVATION_DELAY: Duration = FETCH_INTERVAL.saturating_mul(2);
 /// A key encrypts for one period, and its last ticket is valid for another.
 const KEY_LIFETIME: Duration = TICKET_KEY_PERIOD.saturating_mul(2);
+/// An older key would expire well before its tickets. The margin covers a rotation.
+const MAX_ENCRYPTION_AGE: Duration = TICKET_KEY_PERIOD.saturating_add(Duration::from_mins(1));
 const KEY_NAME_LEN: usize = 8;
 
 /// The keys, oldest first. A ticket is a key's name, a random nonce and the sealed session.
@@ -105,8 +107,10 @@ impl Ticketer {
     fn encrypt_at(&self, session: &[u8], now: Instant) -> Option<Vec<u8>> {
         let keys = self.0.read();
         let mut shared = keys.iter().filter(|key| key.is_shared);
-        let active = shared.clone().rfind(|key| now - key.added_at >= ACTIVATION_DELAY);
-        let TicketKey { name, key, .. } = active.or(shared.next()).or(keys.last())?;
+        let active = shared
+            .clone()
+            .rfind(|key| (ACTIVATION_DELAY..MAX_ENCRYPTION_AGE).contains(&(now - key.added_at)));
+        let TicketKey { name, key, .. } = active.or(shared.next_back()).or(keys.last())?;
         let (nonce, mut sealed) = (rand::random::<[u8; NONCE_LEN]>(), session.to_vec());
         key.seal_in_place_append_tag(Nonce::from(&nonce), Aad::empty(), &mut sealed).ok()?;
         Some([&name[..], &nonce, &sealed].concat())
@@ -147,6 +151,16 @@ impl fmt::Debug for Ticketer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Ticketer({} keys)", self.0.read().len())
     }
+}
+
+#[test]
+fn ticket_of_a_restarted_gateway_outlives_earlier_keys() {
+    let (restarted, other, start) = (Ticketer::default(), Ticketer::default(), Instant::now());
+    let restart = start + KEY_LIFETIME - FETCH_INTERVAL;
+    restarted.update_keys(&[[1; 32]], start);
+    restarted.update_keys(&[[2; 32], [3; 32]], restart);
+    other.update_keys(&[[3; 32]], restart);
+    assert!(other.decrypt(&restarted.encrypt_at(b"session", restart).unwrap()).is_some());
 }
 
 #[test]
