@@ -20,4 +20,6 @@ and remains. These did not end it:
 
 **Cost.** One system call for each event of a blocked client, and up to 48 KiB of kernel memory.
 
-**Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments`.
+**Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments`. The tester's workload
+is kept unchanged as the benchmark `workloads/tcp-holder-pause.toml`, whose gate 5 checks the 2 s. Run it with
+`splice bench run workloads/tcp-holder-pause.toml --quick`. CI does not time it.
