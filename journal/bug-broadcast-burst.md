@@ -5,8 +5,8 @@ An independent tester of known issues, a model, found it. 2,500 messages of 200 
 **Cause.** A queued broadcast of under 256 bytes was copied for each recipient, and a larger one cost each an entry.
 
 **Fix.** Consecutive broadcasts to the same recipients extend one shared buffer, and sharing starts at 128 bytes. The
-memory test now varies its recipients, because it could no longer fill the budget. Such a burst still costs 32 bytes for
-each delivery.
+memory test now varies its recipients, because it could no longer fill the budget. Bursts with changing recipients
+needed [another fix](bug-broadcast-burst-with-changing-recipients.md).
 
 **Cost.** Not measured.
 

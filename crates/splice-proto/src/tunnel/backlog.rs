@@ -1,6 +1,14 @@
 //! Output of one stream that waits for credit or log space.
 
-use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Instant};
+use std::{
+    cell::Cell,
+    collections::VecDeque,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Instant,
+};
 
 use crate::{
     budget::{Pool, Reservation},
@@ -10,12 +18,28 @@ use crate::{
 /// A growing queue has up to twice the capacity that it uses.
 const SEGMENT_COST: usize = 2 * size_of::<Segment>();
 
-type Segment = (Arc<Buffer>, usize);
+/// A buffer keeps its successors alive, so a chain takes at most this much memory.
+const MAX_CHAIN_BYTES: usize = 16 << 10;
+
+#[derive(Debug)]
+pub(super) struct Segment {
+    pub buffer: Arc<Buffer>,
+    /// The index of the first unsent byte.
+    pub start_index: u32,
+    /// The segment includes the chain from the previous segment's buffer to `buffer`.
+    is_linked: bool,
+}
 
 /// Queued bytes. A broadcast shares one buffer, charged once, among all its recipients.
+///
+/// Consecutive broadcasts form a chain, of which a backlog stores only the ends of each part that
+/// it receives. A recipient then pays for each message that it skips, not for each that it gets.
 #[derive(Debug)]
 pub(super) struct Buffer {
     pub bytes: Vec<u8>,
+    next: OnceLock<Arc<Self>>,
+    /// The memory of the predecessors in the chain.
+    chain_offset: AtomicUsize,
     reservation: Reservation,
 }
 
@@ -23,7 +47,25 @@ impl Buffer {
     pub fn new(bytes: &[u8], pool: &Pool) -> Arc<Self> {
         let mut reservation = pool.create_reservation();
         reservation.grow(bytes.len() + size_of::<Self>());
-        Arc::new(Self { bytes: bytes.to_vec(), reservation })
+        let (next, chain_offset) = Default::default();
+        Arc::new(Self { bytes: bytes.to_vec(), next, chain_offset, reservation })
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.next.get().is_some()
+    }
+
+    /// Appends `next` to the chain that this buffer ends, if it fits and is in no other chain.
+    pub fn link_successor(&self, next: &Arc<Self>) {
+        let offset = self.chain_offset.load(Ordering::Relaxed) + self.reservation.size();
+        if offset + next.reservation.size() <= MAX_CHAIN_BYTES
+            && !std::ptr::eq(self, &**next)
+            && !next.has_successor()
+            && next.chain_offset.load(Ordering::Relaxed) == 0
+            && self.next.set(Arc::clone(next)).is_ok()
+        {
+            next.chain_offset.store(offset, Ordering::Relaxed);
+        }
     }
 
     /// The buffer must stay within [`MAX_PAYLOAD_BYTES`].
@@ -38,7 +80,7 @@ impl Buffer {
 
 #[derive(Debug)]
 pub(super) struct Backlog {
-    /// Each buffer with the index of its first unsent byte.
+    /// The first is never linked.
     pub segments: VecDeque<Segment>,
     /// Pays for `segments`, which a broadcast lengthens for each of its recipients.
     reservation: Reservation,
@@ -67,7 +109,7 @@ impl Backlog {
     }
 
     pub fn push_bytes(&mut self, bytes: &[u8], pool: &Pool) {
-        let last = self.segments.back_mut().and_then(|(buffer, _)| Arc::get_mut(buffer));
+        let last = self.segments.back_mut().and_then(|last| Arc::get_mut(&mut last.buffer));
         match last.filter(|buffer| buffer.bytes.len() + bytes.len() <= MAX_PAYLOAD_BYTES) {
             Some(buffer) => {
                 buffer.append_bytes(bytes);
@@ -79,8 +121,30 @@ impl Backlog {
 
     pub fn push_buffer(&mut self, buffer: Arc<Buffer>, start_index: usize) {
         self.record_pushed_bytes(buffer.bytes.len() - start_index);
-        self.reservation.grow(SEGMENT_COST);
-        self.segments.push_back((buffer, start_index));
+        let next = self.get_last_buffer().and_then(|last| last.next.get());
+        let is_linked = start_index == 0 && next.is_some_and(|next| Arc::ptr_eq(next, &buffer));
+        match self.segments.back_mut().filter(|last| is_linked && last.is_linked) {
+            Some(last) => last.buffer = buffer,
+            None => {
+                self.reservation.grow(SEGMENT_COST);
+                let start_index = start_index.try_into().expect("a message is below 4 GiB");
+                self.segments.push_back(Segment { buffer, start_index, is_linked });
+            }
+        }
+    }
+
+    pub fn get_last_buffer(&self) -> Option<&Arc<Buffer>> {
+        self.segments.back().map(|last| &last.buffer)
+    }
+
+    /// Gives up the last buffer, which must have no predecessor, and returns its start index.
+    pub fn pop_buffer(&mut self) -> Option<usize> {
+        let Segment { buffer, start_index, .. } = self.segments.pop_back()?;
+        let byte_count = buffer.bytes.len() - start_index as usize;
+        self.size -= byte_count;
+        *self.pushed_bytes.get_mut() -= byte_count;
+        self.reservation.shrink(SEGMENT_COST);
+        Some(start_index as usize)
     }
 
     pub fn record_pushed_bytes(&mut self, byte_count: usize) {
@@ -102,17 +166,29 @@ impl Backlog {
         let (mut first_index, mut covered_bytes) = (self.segments.len(), 0);
         while covered_bytes < byte_count {
             first_index -= 1;
-            let (buffer, start_index) = &self.segments[first_index];
-            covered_bytes += buffer.bytes.len() - start_index;
+            let buffers = self.iter_segment(first_index);
+            covered_bytes += buffers.map(|(it, index)| it.bytes.len() - index).sum::<usize>();
         }
         let mut skipped_bytes = covered_bytes - byte_count;
-        let segments = self.segments.range(first_index..);
-        segments.map(move |(buffer, index)| (buffer, index + std::mem::take(&mut skipped_bytes)))
+        let buffers = (first_index..self.segments.len()).flat_map(|index| self.iter_segment(index));
+        buffers.filter_map(move |(buffer, index)| {
+            let start_index = buffer.bytes.len().min(index + skipped_bytes);
+            skipped_bytes -= start_index - index;
+            (start_index < buffer.bytes.len()).then_some((buffer, start_index))
+        })
+    }
+
+    fn iter_segment(&self, index: usize) -> impl Iterator<Item = (&Arc<Buffer>, usize)> {
+        let Segment { buffer: last, start_index, is_linked } = &self.segments[index];
+        let first =
+            if *is_linked { self.segments[index - 1].buffer.next.get() } else { Some(last) };
+        std::iter::successors(first, |it| it.next.get().filter(|_| !Arc::ptr_eq(it, last)))
+            .map(|buffer| (buffer, *start_index as usize))
     }
 
     /// Returns the first contiguous bytes.
     pub fn front(&self) -> &[u8] {
-        self.segments.front().map_or(&[], |(buffer, index)| &buffer.bytes[*index..])
+        self.segments.front().map_or(&[], |it| &it.buffer.bytes[it.start_index as usize..])
     }
 
     /// Drops `byte_count` bytes of [`Self::front`].
@@ -121,11 +197,19 @@ impl Backlog {
         if byte_count > 0 {
             self.last_progress = now;
         }
-        let drained = self.segments.pop_front_if(|(buffer, index)| {
-            *index += byte_count;
-            *index == buffer.bytes.len()
+        let drained = self.segments.pop_front_if(|first| {
+            first.start_index += byte_count as u32;
+            first.start_index as usize == first.buffer.bytes.len()
         });
-        if drained.is_some() {
+        if let Some(drained) = drained {
+            if let Some(first) = self.segments.front_mut().filter(|first| first.is_linked) {
+                let buffer = drained.buffer.next.get().expect("the chain continues").clone();
+                first.is_linked = !Arc::ptr_eq(&buffer, &first.buffer);
+                if first.is_linked {
+                    self.segments.push_front(Segment { buffer, start_index: 0, is_linked: false });
+                    return;
+                }
+            }
             self.reservation.shrink(SEGMENT_COST);
             if self.segments.capacity() > 3 * self.segments.len().max(8) {
                 self.segments.shrink_to(self.segments.len() * 3 / 2);

@@ -217,6 +217,7 @@ impl<T> Tunnel<T> {
         let buffers: Vec<_> = buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
         for SegmentRun { stream, buffer_indexes, mut start_index } in runs {
             let stream = self.streams.get_mut(&stream).ok_or(CheckpointError::Malformed)?;
+            let is_single = buffer_indexes.len() == 1;
             for index in buffer_indexes {
                 let buffer = (copies.0.get(index).or_else(|| buffers.get(index - copies.0.len())))
                     .filter(|buffer| start_index < buffer.bytes.len())
@@ -224,9 +225,10 @@ impl<T> Tunnel<T> {
                 let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, now));
                 let start_index = std::mem::take(&mut start_index);
                 // A replica gets a growing buffer in many small pieces.
-                if buffer.bytes.len() < MIN_SHARED_BYTES && index >= copies.0.len() {
+                if is_single && buffer.bytes.len() < MIN_SHARED_BYTES && index >= copies.0.len() {
                     backlog.push_bytes(&buffer.bytes[start_index..], pool);
                 } else {
+                    backlog.get_last_buffer().inspect(|last| last.link_successor(buffer));
                     backlog.push_buffer(Arc::clone(buffer), start_index);
                 }
             }

@@ -33,7 +33,7 @@ impl SentBuffers {
     pub fn select_buffers<T>(&mut self, tunnel: &Tunnel<T>) -> usize {
         let backlogs = tunnel.streams.values().flat_map(|stream| &stream.backlog);
         let (mut visited, mut size) = (FxHashSet::default(), 0);
-        for (buffer, _) in backlogs.flat_map(|backlog| &backlog.segments) {
+        for (buffer, _) in backlogs.flat_map(|backlog| backlog.iter_tail(backlog.size())) {
             if self.find_index(buffer).is_none() && visited.insert(Arc::as_ptr(buffer)) {
                 self.selected.push_back(Arc::downgrade(buffer));
                 size += buffer.bytes.len();

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{
     Event, Tunnel,
-    backlog::{Backlog, Buffer},
+    backlog::{Backlog, Buffer, Segment},
     is_opened_by_gateway,
     stream::{SendState, Stream},
     writer::Writer,
@@ -94,10 +94,16 @@ impl<T> Tunnel<T> {
         if queued.is_empty() || self.extend_shared_buffer(&queued, data).is_some() {
             return;
         }
+        let predecessor = self.find_common_last_buffer(&queued);
         let is_shared = data.len() >= MIN_SHARED_BYTES
+            || predecessor.is_some()
             || self.copied_broadcast_count >= MAX_COPIED_BROADCAST_COUNT;
         self.copied_broadcast_count = if is_shared { 0 } else { self.copied_broadcast_count + 1 };
-        let mut buffer = None;
+        let mut buffer = predecessor.map(|predecessor| {
+            let buffer = Buffer::new(data, &self.settings.budget.backlogs);
+            predecessor.link_successor(&buffer);
+            buffer
+        });
         for id in queued {
             let shared = is_shared.then_some(&mut buffer);
             // An overflow is reported as an event.
@@ -237,14 +243,32 @@ impl<T> Tunnel<T> {
         Ok(())
     }
 
+    /// Returns the end of a chain that ends the backlogs of most `recipients`, and of few others.
+    fn find_common_last_buffer(&self, recipients: &[StreamId]) -> Option<Arc<Buffer>> {
+        let backlogs = recipients.iter().filter_map(|id| self.streams.get(id)?.backlog.as_ref());
+        let buffers =
+            backlogs.filter_map(|it| it.get_last_buffer().filter(|it| !it.has_successor()));
+        // The Boyer-Moore majority vote.
+        let (mut last, mut vote_count) = (buffers.clone().next()?, 0);
+        for buffer in buffers.clone() {
+            if vote_count == 0 {
+                last = buffer;
+            }
+            vote_count += if Arc::ptr_eq(buffer, last) { 1 } else { -1 };
+        }
+        let common_count = buffers.filter(|buffer| Arc::ptr_eq(buffer, last)).count();
+        let total_count = recipients.len().max(Arc::strong_count(last));
+        (common_count > 1 && 3 * common_count > 2 * total_count).then(|| Arc::clone(last))
+    }
+
     /// Appends `data` to the buffer that ends the backlogs of exactly `recipients`, if one does.
     /// A burst then costs each recipient one segment for each full buffer, not for each message.
     fn extend_shared_buffer(&mut self, recipients: &[StreamId], data: &[u8]) -> Option<()> {
         let get_last_buffer = |id| {
             let backlog = self.streams.get(id)?.backlog.as_ref()?;
-            let (buffer, start_index) = backlog.segments.back()?;
+            let Segment { buffer, start_index, .. } = backlog.segments.back()?;
             // A replica that has the buffer would get all of it again.
-            let is_new = backlog.count_new_bytes() >= buffer.bytes.len() - start_index;
+            let is_new = backlog.count_new_bytes() >= buffer.bytes.len() - *start_index as usize;
             (is_new && backlog.size() + data.len() <= self.settings.max_backlog).then_some(buffer)
         };
         let last = get_last_buffer(recipients.first()?)?;
@@ -264,15 +288,13 @@ impl<T> Tunnel<T> {
         }
         // Only its last owner may change the buffer, so the backlogs give it up meanwhile.
         let mut buffer = Arc::clone(last);
-        let pop_buffer = |id| self.streams.get_mut(id)?.backlog.as_mut()?.segments.pop_back();
-        let start_indexes: Vec<_> =
-            recipients.iter().filter_map(pop_buffer).map(|it| it.1).collect();
+        let pop_buffer = |id| self.streams.get_mut(id)?.backlog.as_mut()?.pop_buffer();
+        let start_indexes: Vec<_> = recipients.iter().filter_map(pop_buffer).collect();
         Arc::get_mut(&mut buffer).expect("every owner is a recipient").append_bytes(data);
         for (id, start_index) in recipients.iter().zip(start_indexes) {
             let backlog = self.streams.get_mut(id).and_then(|stream| stream.backlog.as_mut());
             let backlog = backlog.expect("each recipient has a backlog");
-            backlog.segments.push_back((Arc::clone(&buffer), start_index));
-            backlog.record_pushed_bytes(data.len());
+            backlog.push_buffer(Arc::clone(&buffer), start_index);
         }
         Some(())
     }

@@ -129,3 +129,50 @@ fn burst_of_broadcasts_fits_a_small_budget_and_stays_exact() {
         }
     }
 }
+
+#[test]
+fn burst_with_changing_recipients_fits_a_small_budget_also_after_a_checkpoint() {
+    const RECIPIENT_IDS: std::ops::Range<u64> = 10..310;
+    let create_settings = || Arc::new(Settings::new(Budget::for_instance(16 << 20)));
+    for message_bytes in [20, 100, 128] {
+        let (settings, target_settings) = (create_settings(), create_settings());
+        let mut tunnel = create_tunnel(&settings);
+        for id in RECIPIENT_IDS.map(StreamId) {
+            let directions = Directions { can_send: true, can_receive: true, has_bytes: true };
+            tunnel.streams.insert(id, Stream::new(directions, 0, Window::default()));
+        }
+        let mut outputs = vec![Vec::<u8>::new(); RECIPIENT_IDS.end as usize];
+        for (index, sender) in RECIPIENT_IDS.cycle().take(4000).enumerate() {
+            let message = Vec::from_iter((index..index + message_bytes).map(|it| it as u8));
+            let duplicate = (index % 97 == 0).then_some(20);
+            let recipients = RECIPIENT_IDS.filter(|&id| id != sender).chain(duplicate);
+            recipients.clone().for_each(|id| outputs[id as usize].extend(&message));
+            tunnel.broadcast_data(recipients.map(StreamId), &message);
+            if index % 3 == 0 {
+                tunnel.send_data(StreamId(sender), b"sent").unwrap();
+                outputs[sender as usize].extend(b"sent");
+            }
+        }
+        let now = tunnel.writer.now;
+        let target = Tunnel::import_state(&tunnel.export_state(), &target_settings, now).unwrap();
+        for (mut tunnel, settings) in [(tunnel, settings), (target, target_settings)] {
+            let pool = &settings.budget.backlogs;
+            assert!(pool.used() < pool.limit(), "{} with {message_bytes} bytes", pool.used());
+            for id in RECIPIENT_IDS {
+                let expected = &outputs[id as usize];
+                let stream = tunnel.streams.get_mut(&StreamId(id)).unwrap();
+                let (mut backlog, mut output) = (stream.backlog.take().unwrap(), Vec::<u8>::new());
+                let tail_len = 37 * id as usize;
+                let tail = backlog.iter_tail(tail_len).map(|(it, index)| &it.bytes[index..]);
+                assert!(Vec::from_iter(tail).concat() == expected[expected.len() - tail_len..]);
+                while backlog.size() > 0 {
+                    let byte_count = backlog.front().len().min(90);
+                    output.extend(&backlog.front()[..byte_count]);
+                    backlog.advance(byte_count, now);
+                }
+                assert!(output == *expected && backlog.segments.is_empty(), "stream {id}");
+            }
+            assert_eq!(pool.used(), 0);
+        }
+    }
+}
