@@ -21,5 +21,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&selector, contents)) = input.split_first() else { return };
     let path = Path::new(names[usize::from(selector) % names.len()]);
     fs::write(path, contents).unwrap();
-    libraries::read_imports(path);
+    libraries::read_imports(path, libraries::ImportRules::Current);
+    libraries::read_imports(path, libraries::ImportRules::Release0_3);
 });

@@ -3,6 +3,8 @@
 //! The system's own directories are not searched: hosts are patched one at a time, and would then
 //! never agree on a program. A library that is missed is still subject to the watch of tried builds.
 
+// The fuzz crate includes this file by its path, which changes the default.
+#[path = "libraries/release_0_3.rs"]
 mod release_0_3;
 
 use std::{
