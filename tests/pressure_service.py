@@ -67,7 +67,7 @@ class PressureService(Service):
     def send_broadcasts(self, message_count: int) -> None:
         streams = [stream for stream, name in self.state.commands.items() if name == "subscribe"]
         for _ in range(message_count):
-            # Consecutive broadcasts to mostly the same recipients would share their backlog entries.
+            # Consecutive broadcasts to almost the same recipients would share backlog entries.
             split_index = self.state.broadcast_count % 2 * (len(streams) // 2)
             for recipients in (streams[:split_index], streams[split_index:]):
                 self.context.broadcast(recipients, build_broadcast(self.state.broadcast_count))

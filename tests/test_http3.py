@@ -38,6 +38,12 @@ def wait_for_end(client: QuicClient, stream_id: int) -> None:
     client.run_until(lambda: client.streams[stream_id].is_finished)
 
 
+def wait_for_data(client: QuicClient, stream_id: int, expected: bytes) -> None:
+    """Return once the stream has `expected`, or is reset."""
+    stream = client.streams[stream_id]
+    client.run_until(lambda: stream.data == expected or stream.reset_code is not None)
+
+
 @pytest.fixture
 def client(tmp_path: Path) -> Iterator[QuicClient]:
     (tmp_path / "echo.py").write_text(SERVICE_SOURCE)
@@ -138,11 +144,11 @@ def test_early_request_is_checked_wherever_it_is_split(client: QuicClient) -> No
             stream_id = client.open_stream()
             stream, start = client.streams[stream_id], request[:index]
             client.quic.send_stream_data(stream_id, start)
-            client.run_until(lambda stream=stream, start=start: stream.data == start)
+            wait_for_data(client, stream_id, start)
             client.quic.send_stream_data(stream_id, request[index:])
             expected = (request, None) if authority == b"shop.test" else (start, 0x10B)
-            client.run_until(lambda it=stream: it.reset_code is not None or it.data == request)
-            assert (stream.data, stream.reset_code) == expected
+            wait_for_data(client, stream_id, request)
+            assert (bytes(stream.data), stream.reset_code) == expected
 
 
 def test_another_protocol_gets_streams_that_start_like_a_request(client: QuicClient) -> None:
@@ -153,6 +159,7 @@ def test_another_protocol_gets_streams_that_start_like_a_request(client: QuicCli
             stream_id = client.open_stream()
             stream = client.streams[stream_id]
             client.quic.send_stream_data(stream_id, message, end_stream=has_fin)
-            client.run_until(lambda stream=stream, message=message: stream.data == message)
+            wait_for_data(client, stream_id, message)
+            assert bytes(stream.data) == message
             if has_fin:
                 wait_for_end(client, stream_id)
