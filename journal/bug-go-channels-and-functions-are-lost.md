@@ -10,7 +10,7 @@ wrapper is one function.
 
 **Fix.** The checksums cover a channel's contents and closed state, and a function's name. A timer's exemption also
 depends on the functions that its closure has captured. A slice of structs has a checksum for each field, so a refusal
-names the field. Still lost: the contents of a connection's own channel while its goroutine waits for a ticker.
+names the field. For a connection's own channel, see bug-go-batch-writer-loses-replies.md.
 
 **Rejected or failed.** By reasoning only: scanning stacks for channels finds dead ones too, and misses a batch in a
 local slice. Comparing the channels in a registry of connections would refuse at random while a ticker broadcasts.

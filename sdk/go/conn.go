@@ -45,6 +45,8 @@ type Conn[ConnState any] struct {
 	// writeMutex keeps the pieces of one Write together.
 	writeMutex               sync.Mutex
 	hasRead, hasTrackedSites atomic.Bool
+	// labelsAddress identifies the handler and the goroutines that it has started.
+	labelsAddress atomic.Uintptr
 
 	// The service lock guards the other fields.
 	record connRecord
@@ -274,7 +276,7 @@ func (c *Conn[_]) callService(function func() error) error {
 func (c *Conn[_]) startHandler() {
 	c.setBusy(true)
 	c.table.workers.startFunction(func() {
-		goroutines.SetStream(uint64(c.record.Stream))
+		c.labelsAddress.Store(goroutines.SetStream(uint64(c.record.Stream)))
 		err := catchPanic(func() error {
 			c.table.server.Handle(c)
 			return nil

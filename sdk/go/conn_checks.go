@@ -40,9 +40,10 @@ type processChecks struct {
 	variables  variableCheck
 	history    goroutineHistory
 	// startedCounts counts the goroutines by function, from the start of a source's pause.
-	startedCounts map[string]int
-	// activatedTimers counts the timers that HandleActivate has set.
-	activatedTimers map[variables.TimerKind]int
+	startedCounts   map[string]int
+	activatedTimers activatedTimers
+	// heldMutexes keeps interrupted handlers out of the state, from the settling until the snapshot.
+	heldMutexes variables.HeldMutexes
 	// work is what a target must start again.
 	work            pendingWork
 	isForced        bool
@@ -128,24 +129,6 @@ func (c *processChecks) restoreExpectation(part []byte) error {
 	return err
 }
 
-func (t *connTable[_]) countTimerKinds() map[variables.TimerKind]int {
-	if t.checks.variables.set == nil {
-		return nil
-	}
-	return t.checks.variables.set.CountTimers()
-}
-
-// countTimers counts, by function, the timers that a target must set again.
-func (t *connTable[_]) countTimers() map[string]int {
-	counts := map[string]int{}
-	for kind, count := range t.countTimerKinds() {
-		if count -= t.checks.activatedTimers[kind]; count > 0 && !t.checks.localNames.HasFunction(kind.Function) {
-			counts[kind.Function] += count
-		}
-	}
-	return counts
-}
-
 // listAddresses returns the stream of each open connection by its address.
 func (t *connTable[_]) listAddresses() map[uintptr]uint64 {
 	ids := make(map[uintptr]uint64, len(t.conns))
@@ -155,6 +138,13 @@ func (t *connTable[_]) listAddresses() map[uintptr]uint64 {
 		}
 	}
 	return ids
+}
+
+func (t *connTable[_]) listStreams() (streams []StreamID) {
+	for _, id := range t.listAddresses() {
+		streams = append(streams, StreamID(id))
+	}
+	return streams
 }
 
 // compareWithSource needs every handler to have restarted. Only its first call has an effect.
@@ -193,12 +183,12 @@ func (t *connTable[_]) restoreNumbers() {
 
 func (t *connTable[_]) findMissingWork() (losses []loss) {
 	work := t.checks.work
-	if len(work.Timers) > 0 && t.checks.variables.set != nil {
-		for _, name := range listMissingFunctions(work.Timers, t.countTimers()) {
-			losses = append(losses, describeWorkLoss("timer", name, nil))
-		}
+	losses = append(t.findMissingTimers(work.Timers), work.findMissingGoroutines(t.checks.initialGoroutines)...)
+	for _, name := range work.LockedMutexes {
+		cause := fmt.Sprintf("an interrupted handler may hold the mutex `%s`, and have changed the state in part", name)
+		losses = append(losses, loss{cause, t.listStreams()})
 	}
-	return append(losses, work.findMissingGoroutines(t.checks.initialGoroutines)...)
+	return append(losses, t.findLostChannels()...)
 }
 
 // callHandleActivate runs on each holder, so the variables and timers that it sets need no move.
@@ -206,14 +196,9 @@ func (t *connTable[_]) callHandleActivate(info InstanceInfo) error {
 	if t.server.HandleActivate == nil {
 		return nil
 	}
-	earlierCounts, activatedTimers := t.countTimerKinds(), map[variables.TimerKind]int{}
+	earlierTimers := t.listTimers()
 	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
-	for kind, count := range t.countTimerKinds() {
-		if count > earlierCounts[kind] {
-			activatedTimers[kind] = count - earlierCounts[kind]
-		}
-	}
-	t.checks.activatedTimers = activatedTimers
+	t.recordActivatedTimers(earlierTimers)
 	return err
 }
 

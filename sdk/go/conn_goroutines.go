@@ -36,6 +36,9 @@ type goroutineHistory struct {
 	sleepingNames map[string]bool
 	// neverIdle has the goroutines that the last pause has awaited in vain.
 	neverIdle []goroutines.Goroutine
+	// filledChannels and lockedMutexes are the fields of pendingWork for the last pause.
+	filledChannels streamsByFunction
+	lockedMutexes  []string
 }
 
 func (h *goroutineHistory) recordDrain(dump []goroutines.Goroutine, list goroutineList) {
@@ -48,9 +51,8 @@ func (h *goroutineHistory) recordDrain(dump []goroutines.Goroutine, list gorouti
 }
 
 // listUnsettled returns the goroutines that may soon become idle or end.
-func (h *goroutineHistory) listUnsettled() (unsettled []goroutines.Goroutine) {
+func (h *goroutineHistory) listUnsettled(dump []goroutines.Goroutine) (unsettled []goroutines.Goroutine) {
 	h.hasNewRareGoroutine, h.sleepingNames = false, map[string]bool{}
-	dump := goroutines.Dump()
 	for _, goroutine := range dump {
 		if name := goroutine.GetName(); h.setupNames[name] && goroutine.IsIdle() {
 			h.idleNames[name] = true
@@ -81,8 +83,9 @@ func (h *goroutineHistory) listUnsettled() (unsettled []goroutines.Goroutine) {
 // is enough that each has been idle.
 func (t *connTable[_]) settleGoroutines(m *move) error {
 	i, h := t.context.instance, &t.checks.history
-	h.neverIdle, h.sleepingNames = nil, nil
+	h.neverIdle, h.sleepingNames, h.filledChannels, h.lockedMutexes = nil, nil, nil, nil
 	var startTime time.Time
+	hadFilledChannels := false
 	unsettledCounts := map[string]int{}
 	for dumpCount := 1; ; dumpCount++ {
 		if m.isForced && !i.isAborted(m) {
@@ -98,7 +101,8 @@ func (t *connTable[_]) settleGoroutines(m *move) error {
 			}
 		}
 		dumpTime := time.Now()
-		unsettled, timeout := h.listUnsettled(), minGoroutineAge
+		dump := goroutines.Dump()
+		unsettled, timeout := h.listUnsettled(dump), minGoroutineAge
 		h.neverIdle = nil
 		for _, goroutine := range unsettled {
 			if unsettledCounts[goroutine.ID]++; unsettledCounts[goroutine.ID] == dumpCount && !goroutine.IsIdle() {
@@ -109,8 +113,17 @@ func (t *connTable[_]) settleGoroutines(m *move) error {
 				}
 			}
 		}
-		if len(unsettled) == 0 || dumpTime.Sub(startTime) >= timeout {
-			return t.checkInterruptedHandlers()
+		if elapsed := dumpTime.Sub(startTime); len(unsettled) == 0 || elapsed >= timeout {
+			if err := t.checkInterruptedHandlers(); err != nil {
+				return err
+			}
+			h.filledChannels = t.listFilledChannels(dump)
+			// A writer may have taken its values since the dump, so a further dump must follow a flush.
+			isFlushed := len(h.filledChannels) == 0 && !hadFilledChannels
+			hadFilledChannels = len(h.filledChannels) > 0
+			if (isFlushed || elapsed >= idleTimeout) && t.lockMutexes(elapsed >= mutexTimeout) {
+				return nil
+			}
 		}
 		// A dump stops every goroutine, so they get as long to run.
 		i.waitWithTimeout(dumpInterval+time.Since(dumpTime), func() bool { return i.isAborted(m) })
@@ -181,7 +194,9 @@ func (c *processChecks) updateGoroutineList() goroutineList {
 // listPendingWork must follow settleGoroutines.
 func (t *connTable[_]) listPendingWork() pendingWork {
 	c := &t.checks
-	work := pendingWork{streamsByFunction{}, streamsByFunction{}, t.countTimers()}
+	work := pendingWork{Goroutines: streamsByFunction{}, NeverIdle: streamsByFunction{}}
+	work.Timers, work.ReplacementTimers = t.countTimers()
+	work.FilledChannels, work.LockedMutexes = c.history.filledChannels, c.history.lockedMutexes
 	if !c.isEnabled || len(c.startedCounts) == 0 {
 		return work
 	}

@@ -233,6 +233,7 @@ func (t *connTable[ConnState]) listStates(conns []*Conn[ConnState]) []any {
 }
 
 func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
+	defer t.checks.heldMutexes.UnlockAll()
 	conns := t.listConns()
 	records := make([]connRecord, len(conns))
 	for index, conn := range conns {
@@ -247,7 +248,7 @@ func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
 	var err error
 	encodeStates := func() { encoded, targets, err = value.Encode(encoded, t.listStates(conns)...) }
 	if t.busyCount > 0 { // An interrupted handler has not returned.
-		runOnOneProcessor(encodeStates)
+		t.checks.runWithHeldMutexes(func() { runOnOneProcessor(encodeStates) })
 	} else {
 		encodeStates()
 	}
@@ -416,6 +417,7 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 		}
 	}
 	once.Do(activate)
+	t.checkReplacementTimers()
 	return err
 }
 

@@ -26,9 +26,17 @@ type pendingWork struct {
 	NeverIdle streamsByFunction
 	// Timers counts the pending calls of time.AfterFunc by function.
 	Timers map[string]int
+	// ReplacementTimers counts those that stand for an expired timer of HandleActivate.
+	ReplacementTimers map[string]int
+	// FilledChannels has the goroutines that wait for a time and refer to a channel with values.
+	FilledChannels streamsByFunction
+	// LockedMutexes has those that stayed locked beside an interrupted handler.
+	LockedMutexes []string
 }
 
-func (w pendingWork) isEmpty() bool { return len(w.Goroutines)+len(w.NeverIdle)+len(w.Timers) == 0 }
+func (w pendingWork) isEmpty() bool {
+	return len(w.Goroutines)+len(w.NeverIdle)+len(w.Timers)+len(w.FilledChannels)+len(w.LockedMutexes) == 0
+}
 
 // goroutineList describes the goroutines of this process.
 type goroutineList struct {

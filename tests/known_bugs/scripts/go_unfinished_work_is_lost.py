@@ -1,8 +1,6 @@
-"""A `ConnServer`'s move keeps unfinished work, is refused, or resets the clients that can see the loss.
+"""After a forced move of a `ConnServer`, a new client sees no half of an interrupted change.
 
-batch:    a reply waits in a connection's channel, whose writer waits for a ticker
-timer:    a forced move loses a `time.AfterFunc`
-transfer: a forced move interrupts another client's handler between two changes of the state
+The handler hangs between two changes of the state, with the mutex locked.
 The control case has no move, and lets that handler end.
 """
 
@@ -20,48 +18,22 @@ import (
 )
 
 var (
-	mutex      sync.Mutex
-	balances   = []int{100, 0}
-	roundTimer *time.Timer
+	mutex    sync.Mutex
+	balances = []int{100, 0}
 )
 
 func serveClient(conn *splice.Conn[int]) {
-	replies, ticker := make(chan string, 9), time.NewTicker(time.Hour)
-	go func() {
-		for range ticker.C {
-			for len(replies) > 0 {
-				fmt.Fprintln(conn, <-replies)
-			}
-		}
-	}()
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
-		switch lines.Text() {
-		case "start batch":
-			replies <- "reply"
-		case "start timer":
-			roundTimer = time.AfterFunc(time.Hour, func() { fmt.Fprintln(conn, "round over") })
-		case "batch":
-			fmt.Fprintln(conn, len(replies) == 1)
-			continue
-		case "timer":
-			fmt.Fprintln(conn, roundTimer != nil)
-			continue
-		case "transfer":
-			mutex.Lock()
-			fmt.Fprintln(conn, balances[0]+balances[1] == 100)
-			mutex.Unlock()
-			continue
-		default:
-			duration, _ := time.ParseDuration(lines.Text())
-			mutex.Lock()
+		mutex.Lock()
+		if duration, err := time.ParseDuration(lines.Text()); err != nil {
+			fmt.Fprintln(conn, balances[0]+balances[1])
+		} else {
 			balances[0] -= 10
 			fmt.Fprintln(conn, "started")
 			time.Sleep(duration)
 			balances[1] += 10
-			mutex.Unlock()
-			continue
 		}
-		fmt.Fprintln(conn, "started")
+		mutex.Unlock()
 	}
 }
 
@@ -78,25 +50,18 @@ def connect_client(address):
     return client
 
 
-def list_losses(cluster, program, has_move):
-    losses = []
-    for case in ("batch", "timer", "transfer"):
-        name = f"{case}-{int(has_move)}"
-        address = cluster.create_service(name, "tcp", [program])
-        client, other_client = connect_client(address), connect_client(address)
-        if case == "transfer":
-            assert other_client.send_request("1h" if has_move else "0s") == "started"
-        else:
-            assert client.send_request(f"start {case}") == "started"
-        if has_move:
-            cluster.move_service(name, *([] if case == "batch" else ["--force"]))
-        if client.send_request(case) == "false":
-            losses.append(case)
-    return losses
+def get_total(cluster, program, has_move):
+    name = f"bank-{int(has_move)}"
+    address = cluster.create_service(name, "tcp", [program])
+    client = connect_client(address)
+    assert client.send_request("1h" if has_move else "0s") == "started"
+    if has_move:
+        cluster.move_service(name, "--force")
+    return connect_client(address).send_request("total")
 
 
 with Cluster() as cluster:
     program = cluster.build_go_program("bank", SOURCE)
-    check_control([], list_losses(cluster, program, has_move=False))
-    observed = list_losses(cluster, program, has_move=True)
-report_result(not observed, "no loss", observed)
+    check_control("100", get_total(cluster, program, has_move=False))
+    observed = get_total(cluster, program, has_move=True)
+report_result(observed == "100", "a total of 100", observed)

@@ -3,6 +3,7 @@ package goroutines
 
 import (
 	"context"
+	"reflect"
 	"regexp"
 	"runtime"
 	"runtime/pprof"
@@ -80,10 +81,16 @@ func (g Goroutine) IsIdle() bool {
 // IsRunning returns whether the goroutine needs only a processor to continue.
 func (g Goroutine) IsRunning() bool { return g.state == "running" || g.state == "runnable" }
 
-// SetStream labels the calling goroutine, and all that it starts.
-func SetStream(stream uint64) {
+// SetStream labels the calling goroutine, and all that it starts. It returns the address of the
+// labels, which the runtime stores in each of those goroutines.
+func SetStream(stream uint64) uintptr {
 	labels := pprof.Labels("splice_stream", strconv.FormatUint(stream, 10))
-	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), labels))
+	labelled := pprof.WithLabels(context.Background(), labels)
+	pprof.SetGoroutineLabels(labelled)
+	if field := reflect.ValueOf(labelled).Elem().FieldByName("val"); field.IsValid() && field.Elem().Kind() == reflect.Pointer {
+		return field.Elem().Pointer()
+	}
+	return 0
 }
 
 // CountStarted counts the goroutines that the application has started, by name. It is faster than List.

@@ -30,6 +30,8 @@ type closureReader struct {
 	locals map[string][]local
 	// layouts has the field names of each closure type.
 	layouts [][]string
+	// fields caches the results of listFields.
+	fields map[string][]local
 }
 
 func (r *closureReader) addLayouts(readOnlyData []byte) {
@@ -76,7 +78,14 @@ func (r *closureReader) listFunctionOffsets(functionName string) (offsets []uint
 	return offsets
 }
 
-func (r *closureReader) listFields(functionName string) (fields []local) {
+func (r *closureReader) listFields(functionName string) []local {
+	if _, isKnown := r.fields[functionName]; !isKnown {
+		r.fields[functionName] = r.findFields(functionName)
+	}
+	return r.fields[functionName]
+}
+
+func (r *closureReader) findFields(functionName string) (fields []local) {
 	if methodName := strings.TrimSuffix(functionName, "-fm"); methodName != functionName {
 		if parameters := r.locals[methodName]; len(parameters) > 0 {
 			fields = append(fields, local{parameters[0].name, parameters[0].typeOffset, wordBytes})

@@ -7,6 +7,8 @@ import (
 
 const (
 	maxTimerCount = 20_000
+	// timerSearchCost limits the search of what one timer has captured.
+	timerSearchCost = 100
 	// stoppedTimerFlag is timerZombie, from Go 1.23.
 	stoppedTimerFlag = 4
 )
@@ -21,9 +23,15 @@ type TimerKind struct {
 	capturedHash uint64
 }
 
-// CountTimers returns how many calls of time.AfterFunc are pending for the application's functions.
-func (s *Set) CountTimers() map[TimerKind]int {
-	counts, isAfterFunc := map[TimerKind]int{}, map[uintptr]bool{}
+// Timer is a call of time.AfterFunc. Two values are equal if they describe the same call.
+type Timer struct {
+	TimerKind
+	address, closure uintptr
+}
+
+// ListPendingTimers returns those that run a function of the application.
+func (s *Set) ListPendingTimers() (pending []Timer) {
+	isAfterFunc := map[uintptr]bool{}
 	offsetsByFunction := map[string][]uintptr{}
 	ignoreFaults(func() {
 		timerType, timers := s.listTimers()
@@ -49,10 +57,32 @@ func (s *Set) CountTimers() map[TimerKind]int {
 			for _, offset := range offsetsByFunction[kind.Function] {
 				ignoreFaults(func() { kind.capturedHash = mixHash(kind.capturedHash, s.hashFunction(readWord(closure+offset))) })
 			}
-			counts[kind]++
+			pending = append(pending, Timer{kind, timer, closure})
 		}
 	})
-	return counts
+	return pending
+}
+
+// FindCapturedConnections returns the values of ids for the connections that timer has captured.
+// With isIndirect, it also searches the captured structs and collections.
+func (s *Set) FindCapturedConnections(timer Timer, ids map[uintptr]uint64, isIndirect bool) []uint64 {
+	w := referenceWalker{Set: s, ids: ids, visited: map[uintptr]bool{}, remainingCost: timerSearchCost}
+	ignoreFaults(func() {
+		captures := map[string]variable{}
+		s.closures.addCaptures(captures, timer.closure, maxClosureDepth)
+		// Without a known layout, the first capture may be a connection, or an interface with one.
+		for offset := uintptr(wordBytes); len(captures) == 0 && offset <= 2*wordBytes; offset += wordBytes {
+			w.visitAddress(readWord(timer.closure + offset))
+		}
+		for _, value := range captures {
+			structType, isStruct := removeNames(value.valueType).(*dwarf.StructType)
+			if isIndirect && s.canHoldConnection(value.valueType) || isStruct && isInterface(structType) ||
+				ids[readWord(value.address)] != 0 {
+				w.searchValue(value.valueType, value.address)
+			}
+		}
+	})
+	return w.IDs
 }
 
 // listTimers reads the heap of each processor.

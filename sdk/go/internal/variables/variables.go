@@ -61,8 +61,8 @@ func (n Names) HasFunction(name string) bool {
 type Set struct {
 	Names
 	values map[string]variable
-	// processors is runtime.allp.
-	processors               variable
+	// processors is runtime.allp, and goroutines is runtime.allgs.
+	processors, goroutines   variable
 	stateAddress, stateBytes uintptr
 	holderTypes              map[dwarf.Type]bool
 	typeKinds                map[dwarf.Type]typeKind
@@ -103,7 +103,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	if state != nil {
 		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}
-	closures := closureReader{data: data, locals: map[string][]local{}}
+	closures := closureReader{data: data, locals: map[string][]local{}, fields: map[string][]local{}}
 	if err := s.readEntries(data, loadOffset, closures.locals); err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (s *Set) readEntries(data *dwarf.Data, loadOffset uintptr, locals map[strin
 		case len(location) != 9 || location[0] != addressOperation:
 			closureOffset, _ := entry.Val(closureOffsetAttribute).(int64)
 			locals[functionName] = append(locals[functionName], local{name, typeOffset, closureOffset})
-		case isApplication || name == "runtime.allp":
+		case isApplication || name == "runtime.allp" || name == "runtime.allgs":
 			valueType, err := data.Type(typeOffset)
 			if err != nil {
 				return err
@@ -151,8 +151,10 @@ func (s *Set) readEntries(data *dwarf.Data, loadOffset uintptr, locals map[strin
 			value := variable{valueType, loadOffset + uintptr(binary.LittleEndian.Uint64(location[1:]))}
 			if isApplication {
 				s.values[name] = value
-			} else {
+			} else if name == "runtime.allp" {
 				s.processors = value
+			} else {
+				s.goroutines = value
 			}
 		}
 	}

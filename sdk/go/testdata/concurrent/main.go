@@ -48,5 +48,5 @@ func computeAtDepth(set *variables.Set, depth int) int {
 	if depth > 0 {
 		return computeAtDepth(set, depth-1)
 	}
-	return len(set.ReadValues()) + len(set.FindReferences(nil)) + len(set.CountTimers())
+	return len(set.ReadValues()) + len(set.FindReferences(nil)) + len(set.ListPendingTimers())
 }
