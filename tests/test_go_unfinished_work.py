@@ -92,3 +92,11 @@ def test_snapshot_falls_between_critical_sections(cluster: Cluster, program: str
             except ConnectionResetError:
                 # On a loaded machine, every attempt can find the mutex locked.
                 return
+
+
+def test_move_waits_for_the_startup_of_its_target(cluster: Cluster, program: str) -> None:
+    with run_service(cluster, "loading", program, "loading") as connect:
+        client = connect()
+        assert client.send_request("wait for the startup") == "started"
+        cluster.run_command("move", "loading")
+        assert client.send_request("total") == "100"

@@ -1,10 +1,54 @@
 package splice
 
 import (
+	"encoding/json"
 	"fmt"
+	"time"
 
 	"splice/internal/goroutines"
 )
+
+const (
+	// Ahead of the pause, a target's startup has this long to close the channels that the source's has.
+	startupTimeout  = 3 * time.Second
+	startupInterval = 10 * time.Millisecond
+)
+
+// encodeClosedChannels returns nil if no variable is a closed channel.
+func (c *processChecks) encodeClosedChannels() (encoded []byte) {
+	if c.variables.set == nil {
+		return nil
+	}
+	var names []string
+	for name, isClosed := range c.variables.set.ListClosedChannels() {
+		if isClosed {
+			names = append(names, name)
+		}
+	}
+	if len(names) > 0 {
+		encoded, _ = json.Marshal(names)
+	}
+	return encoded
+}
+
+// waitForStartup waits while one of the source's closed channels is open and a goroutine may close it.
+func (c *processChecks) waitForStartup(closedChannels []byte) {
+	var names []string
+	if c.variables.set == nil || json.Unmarshal(closedChannels, &names) != nil {
+		return
+	}
+	isAnyOpen := func() (isOpen bool) {
+		channels := c.variables.set.ListClosedChannels()
+		for _, name := range names {
+			isClosed, exists := channels[name]
+			isOpen = isOpen || exists && !isClosed
+		}
+		return isOpen
+	}
+	for deadline := time.Now().Add(startupTimeout); isAnyOpen() && time.Now().Before(deadline) && len(goroutines.CountStarted()) > 0; {
+		time.Sleep(startupInterval)
+	}
+}
 
 // listFilledChannels returns the open connections' goroutines that wait for a ticker or sleep, and
 // refer to a channel that holds values. Such a goroutine is idle although it has work.

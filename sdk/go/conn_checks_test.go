@@ -35,7 +35,7 @@ func TestPointersToConstantsMove(t *testing.T) {
 	client := tester.OpenStream(nil)
 	tester.SendData(client, []byte("set\n"))
 	tester.SendData(client, []byte("compare\n"))
-	if actual := strings.Join(client.TakeMessages(), ""); strings.Count(actual, "true") != 14 {
+	if actual := strings.Join(client.TakeMessages(), ""); strings.Count(actual, "true") != 18 {
 		t.Fatal(actual)
 	}
 }
@@ -56,6 +56,8 @@ func TestLossRefusesTheMove(t *testing.T) {
 		{"plain", "queue", "variable `main.waitingNames` would be lost"},
 		{"plain", "queue in lobby", "variable `main.lobbies.queue` would be lost"},
 		{"plain", "queue and take", ""},
+		{"plain", "take a token", ""},
+		{"plain", "release a buffer", ""},
 		{"plain", "pass", "variable `main.turns` would be lost"},
 		{"plain", "start", "variable `main.started` would be lost"},
 		{"plain", "play", "variable `main.getPhase` would be lost"},

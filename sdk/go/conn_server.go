@@ -34,8 +34,9 @@ const (
 	minSingleThreadCount = 200
 	// snapshotPrefix cannot start the gob stream that release 0.2.0 wrote.
 	snapshotPrefix = "\x00splice-conns-2"
-	// connCountPart tells the target how many handlers it will start.
-	connCountPart = 0
+	// connCountPart tells the target how many handlers it will start, and which channels are closed.
+	connCountPart  = 0
+	connCountBytes = 8
 	// handlerMemoryBytes is about what a handler's stack and read buffer need.
 	handlerMemoryBytes = 16 << 10
 )
@@ -112,15 +113,24 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 			}
 			return nil
 		},
-		Snapshot:  t.encodeSnapshot,
-		Restore:   t.restoreConns,
-		ListParts: func() []uint64 { return []uint64{connCountPart} },
+		Snapshot: t.encodeSnapshot,
+		Restore:  t.restoreConns,
+		ListParts: func() []uint64 {
+			// The test kit lists the parts again after the snapshot.
+			if context.instance.phase == active {
+				t.closedChannels = t.checks.encodeClosedChannels()
+			}
+			return []uint64{connCountPart}
+		},
 		SnapshotPart: func(uint64) ([]byte, bool, error) {
-			return frame.EncodeUint64(uint64(len(t.conns))), true, nil
+			return append(frame.EncodeUint64(uint64(len(t.conns))), t.closedChannels...), true, nil
 		},
 		RestorePart: func(key uint64, part []byte) error {
 			if key == frame.ExpectationPart {
 				return t.checks.restoreExpectation(part)
+			}
+			if !t.hasPrefaulted && len(part) > connCountBytes {
+				t.checks.waitForStartup(part[connCountBytes:])
 			}
 			return t.prefaultHeap(part)
 		},
@@ -162,6 +172,8 @@ type connTable[ConnState any] struct {
 	// threadCount is the GOMAXPROCS to restore after the restarts, or 0.
 	threadCount int
 	checks      processChecks
+	// closedChannels is the end of connCountPart.
+	closedChannels []byte
 	// interruptsAtFreeze has what a forced move has found before its pause.
 	interruptsAtFreeze []loss
 	// After a move, each handler starts once startingConn has called Read.

@@ -11,11 +11,13 @@ import (
 // comparer pairs the pointers and maps of two values, so that it sees a difference in their sharing.
 type comparer struct {
 	copies, originals map[identity]identity
+	// pairedValues, if set, lists the keys of copies in order, and lets a map's key match an equivalent one.
+	pairedValues *[]identity
 }
 
 // isEquivalent returns whether copied differs from original by no more than a move may change it.
 func isEquivalent(original, copied reflect.Value) bool {
-	return comparer{map[identity]identity{}, map[identity]identity{}}.compareValues(original, copied)
+	return comparer{map[identity]identity{}, map[identity]identity{}, nil}.compareValues(original, copied)
 }
 
 func (c comparer) compareValues(original, copied reflect.Value) bool {
@@ -34,6 +36,9 @@ func (c comparer) compareValues(original, copied reflect.Value) bool {
 		_, isCopyKnown := c.originals[right]
 		if known, isKnown := c.copies[left]; isKnown || isCopyKnown {
 			return known == right
+		}
+		if c.pairedValues != nil {
+			*c.pairedValues = append(*c.pairedValues, left)
 		}
 		if c.copies[left], c.originals[right] = right, left; left == right {
 			return true
@@ -64,11 +69,28 @@ func (c comparer) compareValues(original, copied reflect.Value) bool {
 
 func (c comparer) compareMaps(original, copied reflect.Value) bool {
 	for entries := original.MapRange(); entries.Next(); {
-		if other := copied.MapIndex(entries.Key()); !other.IsValid() || !c.compareValues(entries.Value(), other) {
+		other := copied.MapIndex(entries.Key())
+		if other.IsValid() && !c.compareValues(entries.Value(), other) || !other.IsValid() && !c.hasEquivalentEntry(entries, copied) {
 			return false
 		}
 	}
 	return original.Len() == copied.Len()
+}
+
+// hasEquivalentEntry is for a key that is or contains a pointer, whose copy has another address.
+func (c comparer) hasEquivalentEntry(entry *reflect.MapIter, copied reflect.Value) bool {
+	for others := copied.MapRange(); c.pairedValues != nil && others.Next(); {
+		pairCount := len(*c.pairedValues)
+		if c.compareValues(entry.Key(), others.Key()) && c.compareValues(entry.Value(), others.Value()) {
+			return true
+		}
+		for _, original := range (*c.pairedValues)[pairCount:] {
+			delete(c.originals, c.copies[original])
+			delete(c.copies, original)
+		}
+		*c.pairedValues = (*c.pairedValues)[:pairCount]
+	}
+	return false
 }
 
 // compareOpaqueValues is for a type that only its own encoding can move.

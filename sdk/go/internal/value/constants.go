@@ -46,15 +46,37 @@ func (d *decoder) selectPointer(copied reflect.Value) reflect.Value {
 	return pointer
 }
 
-func (d *decoder) checkConstants() error {
+// checkConstants returns all constants by index if it has found further ones, which the known ones
+// point to, as by a map's key. The state may point to those too.
+func (d *decoder) checkConstants() (allObjects map[uint64]Object, err error) {
 	var changed ChangedConstants
+	originals := map[identity]identity{}
 	for index, copied := range d.copies {
-		if !isEquivalent(d.shared[index].Elem(), copied.Elem()) {
+		c := comparer{map[identity]identity{}, map[identity]identity{}, new([]identity)}
+		if !c.compareValues(d.shared[index].Elem(), copied.Elem()) {
 			changed = append(changed, index)
 		}
+		for copied, original := range c.originals {
+			if copied != original {
+				originals[copied] = original
+			}
+		}
 	}
-	if changed == nil {
-		return nil
+	if changed != nil {
+		return nil, changed
 	}
-	return changed
+	for index := 0; index < len(d.shared) && len(originals) > 0; index++ {
+		if pointer := d.shared[index]; pointer.Kind() == reflect.Pointer && pointer.Type().Elem().Size() > 0 {
+			if original, exists := originals[identify(pointer)]; exists {
+				if allObjects == nil {
+					allObjects = map[uint64]Object{}
+					for known, object := range d.constants.Objects {
+						allObjects[known] = object
+					}
+				}
+				allObjects[uint64(index)] = Object{GetTypeName(original.valueType), original.address}
+			}
+		}
+	}
+	return allObjects, nil
 }

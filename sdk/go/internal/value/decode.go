@@ -24,14 +24,21 @@ type decoder struct {
 // It returns a [ChangedConstants] if one differs from the source's.
 func Decode(input []byte, constants Constants, pointers ...any) (err error) {
 	defer recoverError(&err)
-	d := decoder{input: input, locations: map[string]*time.Location{}, constants: constants, copies: map[uint64]reflect.Value{}}
+	if constants.Objects, err = decodeAll(input, constants, pointers).checkConstants(); constants.Objects != nil {
+		decodeAll(input, constants, pointers)
+	}
+	return err
+}
+
+func decodeAll(input []byte, constants Constants, pointers []any) *decoder {
+	d := &decoder{input: input, locations: map[string]*time.Location{}, constants: constants, copies: map[uint64]reflect.Value{}}
 	for _, pointer := range pointers {
 		d.shared = append(d.shared, reflect.ValueOf(pointer))
 	}
 	for _, pointer := range pointers {
 		d.decodeValue(reflect.ValueOf(pointer).Elem())
 	}
-	return d.checkConstants()
+	return d
 }
 
 // decodeValue sets target. A field that the input lacks keeps its value.

@@ -116,7 +116,8 @@ func (h *contentHasher) hashTarget(hash uint64, target variable) uint64 {
 	return hash
 }
 
-// hashChannel leaves hash unchanged for an open, empty channel.
+// hashChannel leaves hash unchanged for an open channel that is empty, or holds only tokens without a
+// size, as a rate limiter does, or pointers to a library's values, as a pool does.
 func (h *contentHasher) hashChannel(hash uint64, channel variable) uint64 {
 	getAddress := func(name string) uintptr { return findFieldAddress(channel.valueType, channel.address, name) }
 	if readNumber(getAddress("closed"), 4) != 0 {
@@ -130,11 +131,25 @@ func (h *contentHasher) hashChannel(hash uint64, channel variable) uint64 {
 	defer delete(h.visited, channel)
 	waiter := findField(findField(channel.valueType, "recvq").Type, "first").Type
 	element, isTyped := removeNames(findField(waiter, "elem").Type).(*dwarf.PtrType)
+	if readNumber(getAddress("elemsize"), 2) == 0 || isTyped && h.isLibraryPointer(element.Type) {
+		return hash
+	}
 	for index := uintptr(0); isTyped && index < length && h.remainingCost > 0; index++ {
 		offset := (firstIndex + index) % capacity * uintptr(element.Type.Size())
 		hash = h.hashValue(hash, element.Type, readWord(getAddress("buf"))+offset, true)
 	}
 	return mixHash(hash, uint64(length)+1)
+}
+
+// isLibraryPointer is false for a pointer to a connection.
+func (s *Set) isLibraryPointer(valueType dwarf.Type) bool {
+	pointer, isPointer := removeNames(valueType).(*dwarf.PtrType)
+	if !isPointer {
+		return false
+	}
+	target, isStruct := removeNames(pointer.Type).(*dwarf.StructType)
+	return isStruct && s.classifyType(target) == opaqueKind && !isInterface(target) &&
+		!strings.Contains(target.StructName, "<") && !IsLibraryName(target.StructName)
 }
 
 // hashFunction uses the name, which does not depend on the load address.

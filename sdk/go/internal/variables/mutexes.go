@@ -22,7 +22,7 @@ func (h *HeldMutexes) UnlockAll() {
 func (s *Set) TryLockMutexes() (held HeldMutexes, lockedPaths []string) {
 	visited := map[uintptr]bool{}
 	isMutex := func(name string) bool { return name == "sync.Mutex" || name == "sync.RWMutex" }
-	s.VisitObjects(isMutex, func(path []byte, typeName string, address uintptr) {
+	s.VisitObjects(isMutex, nil, func(path []byte, typeName string, address uintptr) {
 		if visited[address] {
 			return
 		}

@@ -14,9 +14,22 @@ const maxPathBytes = 1024
 // ObjectVisitor gets an object's path, such as `main.roles["admin"]*`, which is valid during the call.
 type ObjectVisitor func(path []byte, typeName string, address uintptr)
 
+// Elements describes an array or a slice.
+type Elements struct {
+	Path                        []byte
+	First, Length, ElementBytes uintptr
+	// IsFlat means that the elements point to nothing that the search would visit.
+	IsFlat bool
+}
+
+// IndexSelector returns the indexes of the elements to search, unless it selects all.
+type IndexSelector func(Elements) (indexes []uintptr, selectsAll bool)
+
 // VisitObjects visits what the variables reach outside the state, if selectsType accepts its type's name.
-func (s *Set) VisitObjects(selectsType func(string) bool, visit ObjectVisitor) {
-	w := objectWalker{Set: s, selectsType: selectsType, visit: visit, reachingTypes: map[dwarf.Type]bool{}}
+// selectIndexes may be nil.
+func (s *Set) VisitObjects(selectsType func(string) bool, selectIndexes IndexSelector, visit ObjectVisitor) {
+	w := objectWalker{Set: s, selectsType: selectsType, selectIndexes: selectIndexes, visit: visit}
+	w.reachingTypes, w.flatTypes = map[dwarf.Type]bool{}, map[dwarf.Type]bool{}
 	for name, value := range s.values {
 		if !s.IsIgnored(name) {
 			w.visited, w.remainingCost = map[variable]bool{}, MaxCost
@@ -27,11 +40,12 @@ func (s *Set) VisitObjects(selectsType func(string) bool, visit ObjectVisitor) {
 
 type objectWalker struct {
 	*Set
-	selectsType   func(string) bool
-	visit         ObjectVisitor
-	reachingTypes map[dwarf.Type]bool
-	visited       map[variable]bool
-	remainingCost int
+	selectsType              func(string) bool
+	visit                    ObjectVisitor
+	selectIndexes            IndexSelector
+	reachingTypes, flatTypes map[dwarf.Type]bool
+	visited                  map[variable]bool
+	remainingCost            int
 }
 
 func getTypeName(valueType dwarf.Type) string {
@@ -59,10 +73,8 @@ func (w *objectWalker) visitValue(path []byte, value variable) {
 		w.visit(path, name, value.address)
 	}
 	if elementType, first, length := readElements(value); elementType != nil {
-		_, isBasic := removeNames(elementType).(interface{ Basic() *dwarf.BasicType })
-		for index := uintptr(0); !isBasic && index < length && w.remainingCost > 0; index++ {
-			elementPath := append(strconv.AppendUint(append(path, '['), uint64(index), 10), ']')
-			w.visitValue(elementPath, variable{elementType, first + index*uintptr(elementType.Size())})
+		if _, isBasic := removeNames(elementType).(interface{ Basic() *dwarf.BasicType }); !isBasic {
+			w.visitElements(elementType, Elements{path, first, length, uintptr(elementType.Size()), w.isFlat(elementType)})
 		}
 		return
 	}
@@ -92,6 +104,47 @@ func (w *objectWalker) visitValue(path []byte, value variable) {
 			}
 		}
 	}
+}
+
+func (w *objectWalker) visitElements(elementType dwarf.Type, e Elements) {
+	visitElement := func(index uintptr) {
+		path := append(strconv.AppendUint(append(e.Path, '['), uint64(index), 10), ']')
+		w.visitValue(path, variable{elementType, e.First + index*e.ElementBytes})
+	}
+	if w.selectIndexes != nil {
+		if indexes, selectsAll := w.selectIndexes(e); !selectsAll {
+			for _, index := range indexes {
+				if index < e.Length {
+					visitElement(index)
+				}
+			}
+			return
+		}
+	}
+	for index := uintptr(0); index < e.Length && w.remainingCost > 0; index++ {
+		visitElement(index)
+	}
+}
+
+func (w *objectWalker) isFlat(valueType dwarf.Type) bool {
+	isFlat, isKnown := w.flatTypes[valueType]
+	if isKnown {
+		return isFlat
+	}
+	isFlat = true
+	switch resolved := removeNames(valueType).(type) {
+	case *dwarf.PtrType:
+		isFlat = !w.canReachSelection(resolved)
+	case *dwarf.ArrayType:
+		isFlat = w.isFlat(resolved.Type)
+	case *dwarf.StructType:
+		isFlat = !isInterface(resolved)
+		for _, field := range resolved.Field {
+			isFlat = isFlat && w.isFlat(field.Type)
+		}
+	}
+	w.flatTypes[valueType] = isFlat
+	return isFlat
 }
 
 // visitInterface visits the target of a pointer in an interface, but not its fields.

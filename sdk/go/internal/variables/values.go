@@ -67,8 +67,11 @@ func (s *Set) HoldsChannels(name string) bool { return s.walkValues(false).chann
 // collection, whether it is not nil.
 func (s *Set) ListResources() Names { return s.walkValues(false).resources }
 
+// ListClosedChannels returns, for each channel outside a collection, whether it is closed.
+func (s *Set) ListClosedChannels() Names { return s.walkValues(false).closedChannels }
+
 func (s *Set) walkValues(readsContent bool) valueWalker {
-	w := valueWalker{s, map[string]Value{}, Names{}, Names{}, readsContent}
+	w := valueWalker{s, map[string]Value{}, Names{}, Names{}, Names{}, readsContent}
 	for name, value := range s.values {
 		ignoreFaults(func() { w.addValue(name, value.valueType, value.address, maxDepth, false) })
 	}
@@ -77,10 +80,11 @@ func (s *Set) walkValues(readsContent bool) valueWalker {
 
 type valueWalker struct {
 	*Set
-	values       map[string]Value
-	channelNames Names
-	resources    Names
-	readsContent bool
+	values         map[string]Value
+	channelNames   Names
+	resources      Names
+	closedChannels Names
+	readsContent   bool
 }
 
 // addValue records no number or resource if isPrivate is set, as inside an atomic.Bool.
@@ -107,6 +111,9 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 	case *dwarf.PtrType:
 		target := readWord(address)
 		structType, isStruct := valueType.Type.(*dwarf.StructType)
+		if w.classifyType(valueType.Type) == channelKind {
+			w.closedChannels[name] = target != 0 && readNumber(findFieldAddress(valueType.Type, target, "closed"), 4) != 0
+		}
 		if w.classifyType(valueType.Type) == channelKind && w.readsContent {
 			w.addContent(name, variable{valueType, address})
 			w.values[name+ContentSuffix] = Value{Checksum: w.values[name+ContentSuffix].Checksum, IsChannel: true}

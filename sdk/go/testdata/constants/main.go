@@ -14,21 +14,34 @@ import (
 type Role struct {
 	Name       string
 	UpdateTime time.Time
+	Grants     map[*Role]int
 }
 
 var (
-	mutedRole       = &Role{Name: "muted"}
-	guestRole       = Role{Name: "guest"}
-	teams           = []Role{{Name: "red"}, {Name: "red"}}
-	rolesByName     = map[string]*Role{"admin": {Name: "admin"}}
-	ownerRole   any = &Role{Name: "owner"}
-	zone, _         = time.LoadLocation("Europe/Berlin")
-	claims          = map[time.Time]bool{}
+	mutedRole   = &Role{Name: "muted"}
+	guestRole   = Role{Name: "guest"}
+	teams       = []Role{{Name: "red"}, {Name: "red"}}
+	rolesByName = map[string]*Role{"admin": {Name: "admin", Grants: map[*Role]int{{Name: "reader"}: 1, {Name: "writer"}: 2}}}
+	// shuffledRoles has another order in each process.
+	shuffledRoles []*Role
+	grid          [300][300]Role
+	ownerRole     any = &Role{Name: "owner"}
+	zone, _           = time.LoadLocation("Europe/Berlin")
+	claims            = map[time.Time]bool{}
 )
+
+func findGrant(name string) *Role {
+	for role := range rolesByName["admin"].Grants {
+		if role.Name == name {
+			return role
+		}
+	}
+	return nil
+}
 
 func serveClient(conn *splice.Conn[[]*Role]) {
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
-		roles := []*Role{mutedRole, &guestRole, &teams[1], rolesByName["admin"], ownerRole.(*Role), {Name: "muted"}}
+		roles := []*Role{mutedRole, &guestRole, &teams[1], rolesByName["admin"], ownerRole.(*Role), &grid[7][9], findGrant("writer"), {Name: "muted"}}
 		day := time.Date(2030, 1, 1, 0, 0, 0, 0, zone)
 		if conn.State == nil {
 			conn.State, claims[day] = roles, true
@@ -36,8 +49,8 @@ func serveClient(conn *splice.Conn[[]*Role]) {
 		if lines.Text() == "update" {
 			conn.State[0].UpdateTime = day
 		}
-		results := []bool{claims[day], conn.State[5] != mutedRole}
-		for index, role := range roles[:5] {
+		results := []bool{claims[day], conn.State[7] != mutedRole}
+		for index, role := range roles[:7] {
 			results = append(results, conn.State[index] == role)
 		}
 		fmt.Fprintln(conn, results)
@@ -45,6 +58,12 @@ func serveClient(conn *splice.Conn[[]*Role]) {
 }
 
 func main() {
+	for _, name := range "abcdefghijklmnopqrstuvwxyz" {
+		rolesByName[string(name)] = &Role{Name: string(name)}
+	}
+	for _, role := range rolesByName {
+		shuffledRoles = append(shuffledRoles, role)
+	}
 	if err := (splice.ConnServer[[]*Role]{Split: bufio.ScanLines, Handle: serveClient, State: &claims}).Serve(); err != nil {
 		log.Fatal(err)
 	}

@@ -41,6 +41,8 @@ var (
 	waitingNames  = make(chan string, 2)
 	turns         = make(chan string, 2)
 	started       = make(chan struct{})
+	tokens        = make(chan struct{}, 2)
+	freeBuffers   = make(chan *bufio.Writer, 2)
 	lobbies       = []lobby{{make(chan int, 1)}}
 	ticks         = time.Tick(time.Millisecond)
 	getPhase      = func() string { return "lobby" }
@@ -125,6 +127,10 @@ func main() {
 				waitingNames <- "ann"
 				<-waitingNames
 				<-ticks
+			case "take a token":
+				tokens <- struct{}{}
+			case "release a buffer":
+				freeBuffers <- bufio.NewWriter(nil)
 			case "pass":
 				turns <- <-turns
 			case "start":

@@ -35,6 +35,7 @@ var (
 	mutex      sync.Mutex
 	accounts   = ledger{[2]int{100, 0}}
 	firstRound sync.WaitGroup
+	loaded     = make(chan struct{})
 )
 
 //go:noinline
@@ -93,6 +94,8 @@ func serveClient(conn *splice.Conn[int]) {
 		case "shared round":
 			firstRound.Wait()
 			scheduleRound(time.Hour, nil)
+		case "wait for the startup":
+			<-loaded
 		case "hang":
 			fmt.Fprintln(conn, "started")
 			time.Sleep(time.Hour)
@@ -126,6 +129,11 @@ func main() {
 		}
 	case "periodic":
 		server.HandleActivate = func(*splice.Context, splice.InstanceInfo) error { repeatReport(); return nil }
+	case "loading":
+		go func() {
+			time.Sleep(time.Second)
+			close(loaded)
+		}()
 	case "marshaler":
 		server.State = &lockingLedger{}
 	}
