@@ -4,14 +4,24 @@
 //! A target stages only after its replica has stored the checkpoint. So a next replica that control
 //! has listed throughout the grant can be promoted as soon as the move is complete.
 
-use splice_api::{AddressPolicy, Directive, ReplicaState};
+use splice_api::{AddressPolicy, Directive, MoveMode, OperationKind, ReplicaState};
 use splice_proto::{
     id::{Epoch, InstanceId},
     route::Placement,
 };
 
-use super::{InstanceRecord, Location, ServiceRecord, replica::ReplicaRecord};
+use super::{InstanceRecord, Location, MoveRecord, ServiceRecord, replica::ReplicaRecord};
 use crate::state::Cluster;
+
+impl MoveRecord {
+    /// Returns whether a target that does not start may cost the replica. The cause may be an outage
+    /// in which no other replica starts either, so the policy readdresses instead.
+    pub fn can_displace_replica(&self, cluster: &Cluster) -> bool {
+        let operation = self.status.operation_id.and_then(|id| cluster.operations.get(&id));
+        self.request.mode == MoveMode::Move
+            && operation.is_none_or(|it| it.kind != OperationKind::PolicyRound)
+    }
+}
 
 impl InstanceRecord {
     fn supports_move_protection(&self) -> bool {
@@ -65,12 +75,18 @@ impl ServiceRecord {
         Some(())
     }
 
-    /// Returns whether the replica stays at an admission. A target that has failed to start on its
-    /// host may need a port or a lock that the replica has.
-    pub(super) fn can_start_target_beside_replica(&self) -> bool {
+    /// Returns whether the replica stays at the admission of `record`. A target that has failed to
+    /// start on its host may need a port or a lock that the replica has.
+    pub(super) fn can_start_target_beside_replica(
+        &self,
+        record: &MoveRecord,
+        cluster: &Cluster,
+    ) -> bool {
         let failed_hosts = &self.recovery.start_failure_hosts;
         self.needs_next_replica()
-            && self.get_replica().is_some_and(|replica| !failed_hosts.contains(&replica.host))
+            && self.get_replica().is_some_and(|replica| {
+                !failed_hosts.contains(&replica.host) || !record.can_displace_replica(cluster)
+            })
     }
 
     /// Gives up the replicas that cannot follow the move to `target`, which is ready. Returns whether

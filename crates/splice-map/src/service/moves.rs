@@ -201,6 +201,7 @@ impl ServiceRecord {
     ) -> Option<Placement> {
         let record = self.find_admissible_move(move_id, cluster)?;
         let (request, build) = (&record.request, self.plan_target_build(record));
+        let can_keep_replica = self.can_start_target_beside_replica(record, cluster);
         let source = self.route.holder?;
         let target = match request.mode {
             MoveMode::Move => {
@@ -210,7 +211,7 @@ impl ServiceRecord {
             }
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
         };
-        if !self.can_start_target_beside_replica() {
+        if !can_keep_replica {
             self.release_replica(cluster);
         }
         self.start_attempt(move_id, source, target, cluster)

@@ -125,21 +125,35 @@ fn service_that_is_selected_during_a_round_keeps_no_address_for_longer() {
 
 #[test]
 fn policy_keeps_a_replica_while_no_other_instance_can_start() {
-    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
-    let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
-    fleet.apply(Command::CreateService(spec)).unwrap();
-    fleet.run_for(1_000);
-    let replica_id = fleet.get_service("s0").replicas[0].instance_id;
-    for instance_id in [fleet.get_holder("s0").instance_id, replica_id] {
-        fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
+    let cases = [(MoveMode::Move, true), (MoveMode::Move, false), (MoveMode::Readdress, false)];
+    for (host_count, (mode, is_hung)) in
+        [2, 3].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let mut fleet = Fleet::with_hosts(host_count, SchedulerConfig::default());
+        let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
+        fleet.apply(Command::CreateService(spec)).unwrap();
+        fleet.run_for(1_000);
+        let replica_id = fleet.get_service("s0").replicas[0].instance_id;
+        for instance_id in [fleet.get_holder("s0").instance_id, replica_id] {
+            fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
+        }
+        let epoch = fleet.get_service("s0").epoch;
+        let policy = ReshufflePolicy { interval_ms: 4_000, mode, ..Default::default() };
+        let update = PolicyUpdate { policy: Some(policy), expected_version: None };
+        fleet.apply(Command::SetPolicy(update)).unwrap();
+        for _ in 0..400_000 / TICK_MS {
+            fleet.tick();
+            for (host, it) in fleet.list_instances() {
+                if it.pid.is_some() || it.directive != Directive::Run {
+                    fleet.step_instance(&host, &it);
+                } else if !is_hung {
+                    fleet.report_exit(it.instance_id);
+                }
+            }
+        }
+        let service = fleet.get_service("s0");
+        let replica_ids: Vec<_> = service.replicas.iter().map(|it| it.instance_id).collect();
+        assert!(replica_ids.contains(&replica_id), "{host_count} {mode:?} {is_hung}");
+        assert!(service.epoch > epoch, "{host_count} {mode:?} {is_hung}");
     }
-    let epoch = fleet.get_service("s0").epoch;
-    let policy =
-        ReshufflePolicy { interval_ms: 4_000, mode: MoveMode::Readdress, ..Default::default() };
-    let update = PolicyUpdate { policy: Some(policy), expected_version: None };
-    fleet.apply(Command::SetPolicy(update)).unwrap();
-    fleet.run_with_slow_starts(9_000, |_| u64::MAX);
-    let service = fleet.get_service("s0");
-    assert!(service.epoch > epoch);
-    assert_eq!(service.replicas[0].instance_id, replica_id);
 }

@@ -29,11 +29,7 @@ impl Fleet {
     }
 
     /// Runs while each new instance needs the time that `get_start_ms` gives for its id.
-    pub fn run_with_slow_starts(
-        &mut self,
-        duration_ms: u64,
-        get_start_ms: impl Fn(InstanceId) -> u64,
-    ) {
+    fn run_with_slow_starts(&mut self, duration_ms: u64, get_start_ms: impl Fn(InstanceId) -> u64) {
         let mut launch_times_ms = BTreeMap::new();
         for _ in 0..duration_ms / TICK_MS {
             self.tick();
