@@ -9,8 +9,8 @@ With an array of 6 million structs of the pointer's type, the search exceeded th
 built a path for each element.
 
 **Fix.** The target tries each path, those without an index first. Keys match by value, and the state's other pointers to
-such a key then point to the target's own. The source visits only the elements at its pointers' addresses, unless
-elements have pointers to follow, and the target only the indexes in the source's paths.
+such a key then point to the target's own. The source visits only the elements that are at, or point to, its
+pointers' addresses, unless further pointers follow, and the target only the indexes in the source's paths.
 
 **Cost.** A state that points to a constant with pointers as keys is decoded twice. Those keys match in quadratic time.
 

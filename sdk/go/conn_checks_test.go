@@ -35,7 +35,7 @@ func TestPointersToConstantsMove(t *testing.T) {
 	client := tester.OpenStream(nil)
 	tester.SendData(client, []byte("set\n"))
 	tester.SendData(client, []byte("compare\n"))
-	if actual := strings.Join(client.TakeMessages(), ""); strings.Count(actual, "true") != 18 {
+	if actual := strings.Join(client.TakeMessages(), ""); strings.Count(actual, "true") != 20 {
 		t.Fatal(actual)
 	}
 }

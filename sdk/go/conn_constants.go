@@ -113,7 +113,7 @@ func (c *processChecks) decodeStates(input []byte, states []any) error {
 func selectByAddress(targets map[uint64]value.Object) variables.IndexSelector {
 	var addresses []uintptr
 	return func(e variables.Elements) (indexes []uintptr, selectsAll bool) {
-		if !e.IsFlat {
+		if !e.IsFlat && e.FlatTargetBytes == 0 {
 			return nil, true
 		}
 		if addresses == nil {
@@ -122,8 +122,16 @@ func selectByAddress(targets map[uint64]value.Object) variables.IndexSelector {
 			}
 			sort.Slice(addresses, func(left, right int) bool { return addresses[left] < addresses[right] })
 		}
-		rest := addresses[sort.Search(len(addresses), func(index int) bool { return addresses[index] >= e.First }):]
-		for ; len(rest) > 0 && rest[0]-e.First < e.Length*e.ElementBytes; rest = rest[1:] {
+		listFrom := func(first uintptr) []uintptr {
+			return addresses[sort.Search(len(addresses), func(index int) bool { return addresses[index] >= first }):]
+		}
+		for index := uintptr(0); e.FlatTargetBytes > 0 && index < e.Length && index < variables.MaxCost; index++ {
+			first := e.ReadTarget(index)
+			if rest := listFrom(first); len(rest) > 0 && rest[0]-first < e.FlatTargetBytes {
+				indexes = append(indexes, index)
+			}
+		}
+		for rest := listFrom(e.First); e.FlatTargetBytes == 0 && len(rest) > 0 && rest[0]-e.First < e.Length*e.ElementBytes; rest = rest[1:] {
 			if index := (rest[0] - e.First) / e.ElementBytes; len(indexes) == 0 || indexes[len(indexes)-1] != index {
 				indexes = append(indexes, index)
 			}

@@ -20,7 +20,12 @@ type Elements struct {
 	First, Length, ElementBytes uintptr
 	// IsFlat means that the elements point to nothing that the search would visit.
 	IsFlat bool
+	// FlatTargetBytes is above 0 if each element is a pointer to a flat value of that size.
+	FlatTargetBytes uintptr
 }
+
+// ReadTarget needs a FlatTargetBytes above 0.
+func (e Elements) ReadTarget(index uintptr) uintptr { return readWord(e.First + index*wordBytes) }
 
 // IndexSelector returns the indexes of the elements to search, unless it selects all.
 type IndexSelector func(Elements) (indexes []uintptr, selectsAll bool)
@@ -74,7 +79,7 @@ func (w *objectWalker) visitValue(path []byte, value variable) {
 	}
 	if elementType, first, length := readElements(value); elementType != nil {
 		if _, isBasic := removeNames(elementType).(interface{ Basic() *dwarf.BasicType }); !isBasic {
-			w.visitElements(elementType, Elements{path, first, length, uintptr(elementType.Size()), w.isFlat(elementType)})
+			w.visitElements(elementType, Elements{path, first, length, uintptr(elementType.Size()), w.isFlat(elementType), 0})
 		}
 		return
 	}
@@ -107,6 +112,9 @@ func (w *objectWalker) visitValue(path []byte, value variable) {
 }
 
 func (w *objectWalker) visitElements(elementType dwarf.Type, e Elements) {
+	if pointer, isPointer := removeNames(elementType).(*dwarf.PtrType); isPointer && pointer.Type.Size() > 0 && w.isFlat(pointer.Type) {
+		e.FlatTargetBytes = uintptr(pointer.Type.Size())
+	}
 	visitElement := func(index uintptr) {
 		path := append(strconv.AppendUint(append(e.Path, '['), uint64(index), 10), ']')
 		w.visitValue(path, variable{elementType, e.First + index*e.ElementBytes})

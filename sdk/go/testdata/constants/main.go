@@ -27,7 +27,11 @@ var (
 	grid          [300][300]Role
 	ownerRole     any = &Role{Name: "owner"}
 	zone, _           = time.LoadLocation("Europe/Berlin")
-	claims            = map[time.Time]bool{}
+	scores            = []*int{new(int), new(int)}
+	shared        struct {
+		Claims map[time.Time]bool
+		Score  *int
+	}
 )
 
 func findGrant(name string) *Role {
@@ -44,12 +48,12 @@ func serveClient(conn *splice.Conn[[]*Role]) {
 		roles := []*Role{mutedRole, &guestRole, &teams[1], rolesByName["admin"], ownerRole.(*Role), &grid[7][9], findGrant("writer"), {Name: "muted"}}
 		day := time.Date(2030, 1, 1, 0, 0, 0, 0, zone)
 		if conn.State == nil {
-			conn.State, claims[day] = roles, true
+			conn.State, shared.Claims, shared.Score = roles, map[time.Time]bool{day: true}, scores[1]
 		}
 		if lines.Text() == "update" {
 			conn.State[0].UpdateTime = day
 		}
-		results := []bool{claims[day], conn.State[7] != mutedRole}
+		results := []bool{shared.Claims[day], shared.Score == scores[1], conn.State[7] != mutedRole}
 		for index, role := range roles[:7] {
 			results = append(results, conn.State[index] == role)
 		}
@@ -64,7 +68,7 @@ func main() {
 	for _, role := range rolesByName {
 		shuffledRoles = append(shuffledRoles, role)
 	}
-	if err := (splice.ConnServer[[]*Role]{Split: bufio.ScanLines, Handle: serveClient, State: &claims}).Serve(); err != nil {
+	if err := (splice.ConnServer[[]*Role]{Split: bufio.ScanLines, Handle: serveClient, State: &shared}).Serve(); err != nil {
 		log.Fatal(err)
 	}
 }
