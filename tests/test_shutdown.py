@@ -1,5 +1,7 @@
 """What `agent --stop-instances` signals, and what its exit status says."""
 
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -79,3 +81,23 @@ def test_no_holder_gets_its_signal_before_a_move_can_start(tmp_path: Path) -> No
             request_count = len(cluster.run_json("moves", "list"))
             gate_file.unlink()
         assert (request_count, stop.returncode) == (8, 0)
+
+
+def test_exit_status_names_a_hung_holder_that_was_killed(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=1", "--control-nodes=1") as cluster:
+        create_service(cluster, "hung", "--", *LEDGER_COMMAND)
+        pid = cluster.run_json("service", "get", "hung")["holder"]["pid"]
+
+        def is_signal_pending() -> bool:
+            status = Path(f"/proc/{pid}/status").read_text()
+            mask = int(status.partition("ShdPnd:")[2].split()[0], 16)
+            return bool(mask >> (signal.SIGTERM - 1) & 1)
+
+        os.kill(pid, signal.SIGSTOP)
+        command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as stop:
+            try:
+                wait_until(is_signal_pending, "the command's SIGTERM")
+            finally:
+                os.kill(pid, signal.SIGKILL)
+            assert "lost their state and connections: hung" in stop.communicate()[1]

@@ -2,9 +2,8 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io,
-    os::unix::fs::PermissionsExt,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -14,7 +13,9 @@ use rustix::{
     fs::{Mode, OFlags},
     process::{Pid, Signal, kill_process},
 };
-use splice_api::{CONTROL_THREAD_NAME, HEARTBEAT_INTERVAL, TERMINATION_FILE_PATH};
+use splice_api::{
+    CONTROL_THREAD_NAME, HEARTBEAT_INTERVAL, ONLY_COPY_FILE_PATH, TERMINATION_FILE_PATH,
+};
 use splice_proto::id::InstanceId;
 use tokio::time::{sleep, timeout};
 
@@ -39,7 +40,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(22);
 /// An instance whose SDK process has got SIGTERM.
 struct Termination {
     service_name: String,
-    /// Its `TERMINATION_FILE_PATH`, which the agent removes after the exit.
+    /// Its `ONLY_COPY_FILE_PATH`, which the agent removes after the exit.
     file: Option<File>,
 }
 
@@ -128,16 +129,15 @@ impl Shutdown<'_> {
     }
 
     fn terminate_sdk_process(&mut self, instance_id: InstanceId, pid: i32) {
-        let path = self.directory.instance_path(instance_id).join(TERMINATION_FILE_PATH);
-        // The command may run as root, unlike the instance. The directory is private.
-        let creation = File::create_new(&path)
-            .and_then(|it| it.set_permissions(Permissions::from_mode(0o666)));
+        let directory = self.directory.instance_path(instance_id);
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let path = directory.join(ONLY_COPY_FILE_PATH);
+        let file = rustix::fs::open(&path, flags, Mode::empty()).ok().map(File::from);
         // An interrupted run has sent the signal already, and a second one would end the holder.
+        let creation = File::create_new(directory.join(TERMINATION_FILE_PATH));
         if !creation.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists) {
             let _ = Pid::from_raw(pid).map(|pid| kill_process(pid, Signal::TERM));
         }
-        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let file = rustix::fs::open(&path, flags, Mode::empty()).ok().map(File::from);
         let service_name = load_assignment(self.directory, instance_id)
             .map_or_else(|| format!("that of instance {instance_id}"), |it| it.service_name);
         self.terminations.insert(instance_id, Termination { service_name, file });

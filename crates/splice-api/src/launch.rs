@@ -17,8 +17,10 @@ pub const FINISH_FILE_PATH: &str = "reports/finished";
 /// A target or replica has this file until its activation. It is in [`REPORT_DIRECTORY_NAME`].
 pub const STANDBY_FILE_PATH: &str = "reports/standby";
 /// `agent --stop-instances` creates this empty file in [`REPORT_DIRECTORY_NAME`] before its SIGTERM.
-/// The instance gives it a length while its exit would lose its service's state.
 pub const TERMINATION_FILE_PATH: &str = "reports/termination";
+/// This file in [`REPORT_DIRECTORY_NAME`] has a length while the instance's exit would lose its
+/// service's state.
+pub const ONLY_COPY_FILE_PATH: &str = "reports/only-copy";
 /// How long a holder waits for its move after SIGTERM, unless its options say otherwise.
 pub const DEFAULT_TERMINATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(25);
 /// The name of a thread that only the process with the SDK has, and no wrapper or child of it.

@@ -34,12 +34,16 @@ struct EventLoop {
     acceptor: Acceptor,
     finish_file: Option<PathBuf>,
     standby_file: Option<PathBuf>,
+    /// The value in the file `ONLY_COPY_FILE_PATH`.
+    has_only_copy: bool,
     probes: Option<Probes>,
     termination: Termination,
 }
 
 pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Result<(), RunError> {
     let Runtime { options, poll, waker, tasks, .. } = runtime;
+    // `agent --stop-instances` opens the file as soon as the control thread exists.
+    super::launch::update_only_copy_file(false);
     let (control, startup) = Control::start(waker)?;
     let launch = &startup.file.launch;
     let standby_file = launch.is_move_target.then(super::launch::create_standby_file).flatten();
@@ -67,6 +71,7 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
         acceptor,
         finish_file: startup.finish_file,
         standby_file,
+        has_only_copy: false,
         probes: None,
         termination,
     };
@@ -75,7 +80,7 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
         false => event_loop.run_until_exit(&mut instance),
     };
     let is_planned_exit = outcome.as_ref().is_ok_and(|it| *it != StopReason::Terminated);
-    super::launch::update_termination_file(!is_planned_exit && instance.has_only_copy());
+    event_loop.record_only_copy(!is_planned_exit && instance.has_only_copy());
     event_loop.stop_probes();
     let EventLoop { mut control, acceptor, .. } = event_loop;
     instance.shut_down(*outcome.as_ref().unwrap_or(&StopReason::Terminated), || {
@@ -98,6 +103,13 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
 }
 
 impl EventLoop {
+    /// Records each change at once, because an instance that hangs later cannot answer SIGTERM.
+    fn record_only_copy(&mut self, has_only_copy: bool) {
+        if std::mem::replace(&mut self.has_only_copy, has_only_copy) != has_only_copy {
+            super::launch::update_only_copy_file(has_only_copy);
+        }
+    }
+
     fn run_until_exit(
         &mut self,
         instance: &mut Instance<impl Service, TlsSocket>,
@@ -117,10 +129,7 @@ impl EventLoop {
             {
                 match event {
                     ControlEvent::View(view) => instance.handle_view(&view, self),
-                    ControlEvent::Terminate => {
-                        super::launch::update_termination_file(instance.has_only_copy());
-                        instance.handle_sigterm(self.termination, self);
-                    }
+                    ControlEvent::Terminate => instance.handle_sigterm(self.termination, self),
                 }
             }
             if let Some(reason) = instance.exit_reason() {
@@ -129,6 +138,7 @@ impl EventLoop {
             events.iter().for_each(|event| self.handle_event(event, instance));
             self.control.health_check.answer_if_pending(|| instance.poll_health().is_ready());
             instance.run_turn(self);
+            self.record_only_copy(instance.has_only_copy());
             self.control.send_reports();
             self.admit_peer(instance)?;
             if let Some(error) = instance.take_failure() {

@@ -52,11 +52,11 @@ pub(super) fn create_standby_file() -> Option<PathBuf> {
     std::fs::File::create(&path).is_ok().then_some(path)
 }
 
-/// Tells `agent --stop-instances`, if it waits for this instance, whether the exit loses the service.
-pub(super) fn update_termination_file(has_only_copy: bool) -> Option<()> {
+/// Tells `agent --stop-instances` whether an exit loses the service.
+pub(super) fn update_only_copy_file(has_only_copy: bool) -> Option<()> {
     let path = Path::new(&env::var_os(LAUNCH_FILE_VARIABLE)?)
-        .with_file_name(splice_api::TERMINATION_FILE_PATH);
-    std::fs::File::options().write(true).open(path).ok()?.set_len(has_only_copy.into()).ok()
+        .with_file_name(splice_api::ONLY_COPY_FILE_PATH);
+    std::fs::File::create(path).ok()?.set_len(has_only_copy.into()).ok()
 }
 
 pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, RunError> {
