@@ -1,0 +1,20 @@
+"""A shutdown moves a service whose target is ready within the termination timeout of 25 s.
+
+The holder started at once. A start on another host takes 20 s, as with a cold cache.
+"""
+
+import subprocess
+
+from harness import BASE_PORT, BINARY, Cluster, count_failures, report_result
+
+with Cluster("--control-nodes=1", "--gateways=1", "--hosts=3") as cluster:
+    fault_file = cluster.root / "fault"
+    script = f"[ -e {fault_file} ] && sleep 20; exec {BINARY} example ledger"
+    options = [f"--listen=tcp://0.0.0.0:{BASE_PORT}", "--host=host-1"]
+    cluster.run_command("service", "create", "game", *options, "--", "/bin/sh", "-c", script)
+    clients = [cluster.connect_client(BASE_PORT)]
+    assert count_failures(clients) == 0
+    fault_file.touch()
+    subprocess.run([*cluster.nodes["host-1"]["command"], "--stop-instances"])
+    is_reset = count_failures(clients) > 0
+report_result(not is_reset, f"expected a move; observed {is_reset=}")
