@@ -13,4 +13,7 @@ start time by the number of starts on the target's host.
 If something else signals many holders at once, their targets still start together. Control cannot tell starts that compete from starts
 that wait, which need the concurrency.
 
+**Failed attempt.** Limiting those targets to twice a host's budget saved 8 of 24 such services, but lost 8 of the 40 in
+`no_budget_outlasts_a_terminating_holder`, probably because the last batch was taken for hung.
+
 **Tests.** `test_no_holder_gets_its_signal_before_a_move_can_start`, `targets_that_compete_for_a_host_are_kept`.
