@@ -64,9 +64,19 @@ def check_endless_handler_refuses_a_move_until_it_is_forced(sidecar: FakeSidecar
     sidecar.expect_frames(Frame("Drained"))
     sidecar.send_frames(build_delayed_send(7, DELAY_S / 20), Frame("Freeze"))
     frames = {sidecar.read_frame(), sidecar.read_frame()}
-    assert frames == {Frame("Interrupt", 5), Frame("SendText", 7, b"delayed")}, frames
-    sidecar.expect_frames(build_snapshot())
-    sidecar.send_frames(Frame("Resume"), build_json_event("Close", 5, CLOSE_REASON))
+    delayed_reply = Frame("SendText", 7, b"delayed")
+    if delayed_reply in frames:
+        assert frames == {Frame("Interrupt", 5), delayed_reply}, frames
+        sidecar.expect_frames(build_snapshot())
+        sidecar.send_frames(Frame("Resume"))
+    else:
+        # A library may withhold input after a forced drain. The event then moves, or runs now.
+        [snapshot] = frames - {Frame("Interrupt", 5)}
+        assert snapshot.type == "Snapshot", frames
+        assert b"delayed" in snapshot.payload, snapshot
+        sidecar.send_frames(Frame("Resume"))
+        sidecar.expect_frames(delayed_reply)
+    sidecar.send_frames(build_json_event("Close", 5, CLOSE_REASON))
     sidecar.expect_report("close", 5, CLOSE_REASON)
     while sidecar.move_blocker:
         assert sidecar.read_any_frame().type == "SetMoveBlocker"
