@@ -182,8 +182,10 @@ def instance(small_cluster: Cluster) -> Iterator[Instance]:
         client.close()
 
 
-# On a loaded machine, the partial WebSocket messages reach their stall timeout of 2 s.
-@pytest.mark.parametrize("scheme", ["tcp", pytest.param("ws", marks=pytest.mark.exclusive), "quic"])
+# On a loaded machine, the clients prolong the holder's pause. Partial WebSocket messages then reach
+# their stall timeout of 2 s, and control moves the holder as unreachable.
+@pytest.mark.exclusive
+@pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
 def test_memory_is_bounded_when_the_service_stops_reading(instance: Instance, scheme: str) -> None:
     # Windows grow while the service reads.
     instance.open_streams(f"read {BUDGET_BYTES // 8 // STREAM_COUNT}", scheme)
