@@ -11,7 +11,7 @@ from sidecar_commands import build_python_command, wrap_in_sidecar
 from splice_sdk.testing import MoveError, ServiceTester
 
 TEMPLATE = """
-import contextlib, dataclasses, functools, hmac, os, random, secrets, time, uuid
+import contextlib, dataclasses, functools, hmac, logging, os, random, secrets, time, types, uuid
 from starlette.applications import Starlette
 from starlette.routing import WebSocketRoute
 from splice_sdk import asgi
@@ -70,8 +70,15 @@ random.shuffle(DECK)
 TILES = {Tile(it) for it in "abcdefgh"}
 GRID, OWNERS = {(0, 1): Tile("x")}, {Tile("y"): ["ann"]}
 PROCESS_ID = os.getpid()
+HEADERS, options = {"http": {}}, types.SimpleNamespace()
+HEADERS["http"]["key"] = signer.copy = options.key = app.state.key = KEY
+logging.basicConfig(format=f"{KEY} %(message)s")
+logger = logging.LoggerAdapter(logging.getLogger(KEY), {"key": KEY})
+DELAY_S = random.uniform(0, 0.01)
+time.sleep(DELAY_S)
 """
 CONSTANTS = ["KEY_BYTES", "CONFIGURATION", "vars(signer)", "ROOMS", "DECK", "app.state.salt"]
+CONSTANTS += ["HEADERS", "options", "app.state.key", "DELAY_S"]
 # What the state refers to, and an expression that is true while it is that object.
 REFERENCES = {
     "DECK[0]": "%s is DECK[0]",
@@ -183,6 +190,26 @@ def test_value_that_cannot_move_refuses_the_move(
         ServiceTester(write_program(tmp_path, source), compares_output=False) as tester,
     ):
         tester.send_message(tester.connect_websocket(), expression)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.environ['AUTHORIZATION'] = 'Bearer ' + KEY",
+        "os.environ['SIGNING_KEY'] = KEY",
+        "os.environ.update(AUTHORIZATION='Bearer ' + KEY)",
+        "app.debug = KEY",
+        "clients = [Starlette()]; clients[0].router.api_key = KEY",
+        "def set_key(): it = logging.getLogger(); it.api_key = KEY\nset_key()",
+    ],
+)
+def test_random_value_stored_in_a_library_refuses_the_move(tmp_path: Path, statement: str) -> None:
+    command = write_program(tmp_path, f"KEY = secrets.token_hex()\n{statement}")
+    with (
+        pytest.raises(MoveError, match="`KEY` has another random value"),
+        ServiceTester(command, compares_output=False) as tester,
+    ):
+        tester.send_message(tester.connect_websocket(), "0")
 
 
 def test_rollout_keeps_a_token_and_refuses_to_guess_a_derived_value(

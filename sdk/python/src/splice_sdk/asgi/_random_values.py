@@ -1,15 +1,25 @@
 """The variables whose initial value is random, and so differs between the processes of a move."""
 
 import ast
+import inspect
 import os
 import uuid
 from collections.abc import Callable, Container, Iterable
 from types import FunctionType
+from typing import Any
 
 from ._anchors import Anchors
 from ._changes import MAX_MOVED_COST
-from ._namespaces import Key, Namespaces, describe_variable
-from ._nodes import SCALAR_TYPES, get_kind
+from ._mutation import get_identifier
+from ._namespaces import (
+    CONTAINER_KINDS,
+    Key,
+    Namespaces,
+    describe_variable,
+    list_framework_attributes,
+    read_variables,
+)
+from ._nodes import SCALAR_TYPES, get_kind, list_items
 from ._randomness import OBJECT_ORIGIN, Origins, Randomness
 
 TOKEN_TYPES = {*SCALAR_TYPES, uuid.UUID}
@@ -46,6 +56,9 @@ class RandomValues:
         randomness = Randomness(trees, fixed_names)
         origins = dict(self._list_origins(randomness))
         escaped_origins = set(randomness.escaped_origins)
+        for target, stored_origins in randomness.stored_origins.items():
+            if any(is_in_library for _, is_in_library in self._resolve_target(target)):
+                escaped_origins |= stored_origins
         large_keys, remaining_cost = set(), MAX_MOVED_COST
         for key in sorted(origins, key=get_cost):
             if key not in self._checksums:
@@ -102,6 +115,32 @@ class RandomValues:
             origins = tables[type(holders[key[0]]) is FunctionType].get(key[1])
             if origins and value is not None and id(value) not in skipped_ids:
                 yield key, origins
+
+    def _resolve_target(self, node: ast.AST) -> list[tuple[Any, bool]]:
+        """Return each value that `node` may have, and whether a library's object holds it."""
+        if isinstance(node, ast.Name):
+            variables = self._anchors.initial_values.items()
+            return [(it, False) for (_, name), it in variables if name == node.id]
+        if not isinstance(node, ast.Attribute | ast.Subscript):
+            return []
+        holder_ids = set(map(id, self._namespaces.holders.values()))
+        root_ids = set(map(id, self._anchors.roots.values()))
+        results: list[tuple[Any, bool]] = []
+        for parent, is_in_library in self._resolve_target(node.value):
+            kind = get_kind(type(parent))
+            if id(parent) in holder_ids:
+                is_in_library = get_identifier(node) in list_framework_attributes(type(parent))
+            elif kind not in (*CONTAINER_KINDS, "tuple") and type(parent) not in SCALAR_TYPES:
+                is_in_library |= id(parent) not in root_ids
+            if isinstance(node, ast.Attribute):
+                variables_by_name = read_variables(parent) if id(parent) in holder_ids else {}
+                member = inspect.getattr_static(parent, node.attr, None)
+                results.append((variables_by_name.get(node.attr, member), is_in_library))
+            else:
+                # One item of each type stands for all.
+                items = {type(it): it for it in list_items(parent, kind)}
+                results += ((it, is_in_library) for it in (None, *items.values()))
+        return results
 
     def _has_resource(self, key: Key) -> bool:
         encoder = self._anchors.create_encoder()

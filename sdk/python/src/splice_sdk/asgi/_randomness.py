@@ -6,7 +6,7 @@ See journal/bug-asgi-startup-values-differ.md.
 
 import ast
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
 from ._flow import LOGGING_NAMES
 from ._mutation import get_identifier
@@ -18,6 +18,16 @@ GENERATOR_NAMES = {
 }
 ENVIRONMENT_NAMES = {"environ", "getenv"}
 CONTAINER_METHODS = {*dir(list), *dir(dict), *dir(set)}
+# No client can observe the arguments of these functions, or of these objects' methods.
+UNOBSERVED_FUNCTIONS = {
+    *("basicConfig", "dictConfig", "getLogger", "LoggerAdapter", "Formatter", "sleep"),
+}
+LOGGER_NAMES = {"logging", "logger", "structlog"}
+# The attributes that the application adds to the results of these move.
+MOVABLE_FACTORIES = {
+    *("FastAPI", "Starlette", "State", "SimpleNamespace", "cls", "__new__", "deepcopy", "replace"),
+    *("model_validate", "model_validate_json", "model_copy"),
+}
 TASK_FUNCTIONS = {"create_task", "ensure_future"}
 MIDDLEWARE_FUNCTIONS = {"add_middleware", "Middleware"}
 LIFESPAN_DECORATORS = {"asynccontextmanager", "on_event"}
@@ -34,7 +44,7 @@ Name = tuple[Function | None, str]
 
 
 class Randomness:
-    def __init__(self, trees: Iterable[ast.Module], fixed_names: Container[str]) -> None:
+    def __init__(self, trees: Iterable[ast.Module], fixed_names: Iterable[str]) -> None:
         """A variable in `fixed_names` has got its value from the environment instead."""
         # Code outside the application has got these, and no move can replace them there.
         self.escaped_origins: Origins = set()
@@ -42,7 +52,11 @@ class Randomness:
         self.middleware_origins: Origins = set()
         # The variables that are assigned a generator's result, and no other random value.
         self.generated_names: set[str] = set()
-        self._fixed_names = fixed_names
+        # By the attribute or container that is assigned them.
+        self.stored_origins: defaultdict[ast.AST, Origins] = defaultdict(set)
+        self._fixed_names = set(fixed_names)
+        # The local variables that are assigned the result of a library's call.
+        self._library_results: set[Name] = set()
         self._origins: defaultdict[Name, Origins] = defaultdict(set)
         self._functions: defaultdict[str, list[Function]] = defaultdict(list)
         self._classes: defaultdict[str, list[ast.ClassDef]] = defaultdict(list)
@@ -57,6 +71,8 @@ class Randomness:
                 decorators = (getattr(it, "func", it) for it in node.decorator_list)
                 if not LIFESPAN_DECORATORS.isdisjoint(map(get_identifier, decorators)):
                     self._add_scope(node)
+            elif isinstance(node, ast.Assign) and is_environment_entry(node.targets[0]):
+                self._fixed_names.discard(get_identifier(node.value))
         size = -1
         while size != (size := len(self._scopes) + sum(map(len, self._origins.values()))):
             for scope in list(self._scopes):
@@ -85,6 +101,10 @@ class Randomness:
         return function if is_local else None, name
 
     def _assign_origins(self, target: ast.AST, origins: Origins) -> None:
+        if origins and isinstance(target, ast.Attribute | ast.Subscript):
+            self.stored_origins[target] |= origins
+            if self._is_in_library_result(target):
+                self.escaped_origins |= origins
         match target:
             case ast.Subscript(value=container) | ast.Starred(value=container):
                 self._assign_origins(container, origins | self._evaluate_node(target))
@@ -96,9 +116,25 @@ class Randomness:
                 if origins and self._function and isinstance(target, ast.Attribute):
                     self._origins[self._function, "self."].add(OBJECT_ORIGIN)
 
+    def _is_in_library_result(self, node: ast.AST) -> bool:
+        """An item of a library's result may be in a plain container, as after `json.load`."""
+        if isinstance(node, ast.Attribute) and self._is_library_result(node.value):
+            return True
+        is_member = isinstance(node, ast.Attribute | ast.Subscript)
+        return is_member and self._is_in_library_result(vars(node)["value"])
+
+    def _is_library_result(self, node: ast.AST) -> bool:
+        if not isinstance(node, ast.Call):
+            return self._resolve_name(node) in self._library_results
+        name = get_identifier(node.func)
+        is_own = name in self._classes or name in self._functions
+        return not is_own and name not in CONTAINER_METHODS | MOVABLE_FACTORIES
+
     def _assign_value(self, target: ast.AST, value: ast.AST) -> Origins:
         if isinstance(target, ast.Tuple) and isinstance(value, ast.Tuple):
             return set[ast.AST]().union(*map(self._assign_value, target.elts, value.elts))
+        if (name := self._resolve_name(target))[0] and self._is_library_result(value):
+            self._library_results.add(name)
         origins = self._evaluate_node(value)
         variables = (it for it in ast.walk(value) if isinstance(it, ast.Name | ast.Attribute))
         if origins and not any(self._origins[self._resolve_name(it)] for it in variables):
@@ -161,6 +197,8 @@ class Randomness:
         if is_own and not (receiver and name in CONTAINER_METHODS | GENERATOR_NAMES):
             return origins
         origins |= self._evaluate_nodes([*call.args, *call.keywords])
+        if name in UNOBSERVED_FUNCTIONS or (receiver and get_identifier(receiver) in LOGGER_NAMES):
+            return set()
         if name in MIDDLEWARE_FUNCTIONS:
             nodes = list(ast.walk(call))
             if ENVIRONMENT_NAMES.isdisjoint(map(get_identifier, nodes)):
@@ -204,3 +242,7 @@ class Randomness:
             self._origins[function, name] |= self._evaluate_node(argument)
         for keyword in call.keywords:
             self._origins[function, keyword.arg or ""] |= self._evaluate_node(keyword.value)
+
+
+def is_environment_entry(node: ast.AST) -> bool:
+    return isinstance(node, ast.Subscript) and get_identifier(node.value) in ENVIRONMENT_NAMES
