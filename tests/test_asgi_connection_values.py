@@ -78,7 +78,7 @@ def test_values_that_a_restart_reproduces_move(tmp_path: Path) -> None:
     [
         ("websocket.is_muted = True", "websocket.is_muted"),
         ("websocket.scope['session'] = {'role': 'guest'}", "websocket.scope['session']"),
-        ("is_muted.set(True)", "is_muted.get()"),
+        ("is_muted.get(False) or is_muted.set(True)", "is_muted.get()"),
         ("player.x += 0.5", "player.x"),
         ("partner.x += 0.5", "partner.x"),
         ("flags.append('muted')", "flags"),
@@ -181,3 +181,67 @@ def test_local_object_refuses_the_move(tmp_path: Path, initial_value: str, state
         client = tester.connect_websocket()
         with pytest.raises(MoveError, match="loses its variable `value"):
             tester.send_message(client, "a")
+
+
+DEAD_VALUE_TEMPLATE = """
+import asyncio, contextvars, time
+from starlette.applications import Starlette
+from starlette.routing import WebSocketRoute
+from splice_sdk import asgi
+
+message_id, INTERVAL_S = contextvars.ContextVar("message_id", default=""), 1e-6
+
+def get_message_id():
+    return message_id.get()
+
+async def serve_client(websocket):
+    await websocket.accept()
+    task, last = None, 0.0
+    async for text in websocket.iter_text():
+        %s
+        await websocket.send_text(text)
+
+asgi.run(Starlette(routes=[WebSocketRoute("/", serve_client)]))
+"""
+START_TASK = "task = asyncio.create_task(asyncio.sleep(0)); await asyncio.sleep(0.01)"
+
+
+def start_dead_value_service(directory: Path, lines: list[str]) -> ServiceTester:
+    (path := directory / "service.py").write_text(DEAD_VALUE_TEMPLATE % "\n        ".join(lines))
+    return ServiceTester(build_python_command(path), compares_output=False)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["message_id.set(text)", "text = get_message_id()"],
+        ["if task is not None: task.cancel()", START_TASK],
+        ["if task and not task.done(): continue", START_TASK],
+        ["if last and time.time() - last < INTERVAL_S: continue", "last = time.time()"],
+    ],
+)
+def test_value_without_further_effect_moves(tmp_path: Path, lines: list[str]) -> None:
+    with start_dead_value_service(tmp_path, lines) as tester:
+        tester.send_message(client := tester.connect_websocket(), "a")
+        tester.send_message(client, "b")
+    assert client.messages == ["a", "b"]
+
+
+@pytest.mark.parametrize(
+    ("lines", "name"),
+    [
+        (["message_id.set(get_message_id() + text)"], "message_id.get()"),
+        (["if text == 'a': message_id.set(text)"], "message_id.get()"),
+        (["if task: continue", START_TASK], "task"),
+        (["if time.time() - last < 3600: continue", "last = time.time()"], "last"),
+        (["text = str(time.time() - last)", "last = time.time()"], "last"),
+    ],
+)
+def test_value_with_further_effect_refuses_the_move(
+    tmp_path: Path, lines: list[str], name: str
+) -> None:
+    with start_dead_value_service(tmp_path, lines) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError) as error:
+            tester.send_message(client, "a")
+    assert f"variable `{name}`" in str(error.value)

@@ -13,6 +13,7 @@ from typing import Any
 
 from .._owner import OWNER
 from ._bindings import is_regenerated
+from ._dead_values import DeadValues
 from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind, pickle_data, read_digest
 from ._scope import RECOVERED_KEY, STREAM_KEY
 from ._stack import describe_iterator, is_iterator
@@ -49,6 +50,7 @@ class ValueReader:
         is_shared: Callable[[object], bool] = lambda _: False,
         may_change: Callable[[str, object], bool] = lambda *_: True,
         bound_ids: Container[int] = (),
+        dead_values: DeadValues | None = None,
     ) -> None:
         """A shared object moves in another way. `may_change` gets an attribute and its value.
 
@@ -57,16 +59,20 @@ class ValueReader:
         self._is_shared = is_shared
         self._may_change = may_change
         self._bound_ids = bound_ids
+        self._dead_values = dead_values
 
     def read_values(self, websocket: WebSocket, names: Collection[str] | None = None) -> Values:
         """`names` selects the local variables that the keys of another process's result name."""
         values: Values = {}
-        for name, value in list_attached_values(websocket):
+        for name, value in list_attached_values(websocket, self._dead_values):
             self._add_value(values, name, value, MAX_DEPTH)
         if names is None and websocket.reads_only_parameters():
             return values
         reassigned_names = websocket.list_reassigned_names() if names is None else names
         for name, value in websocket.get_live_variables().items():
+            dead_values = self._dead_values if name in reassigned_names else None
+            if dead_values and dead_values.is_dead_local(websocket.list_frames(), name, value):
+                continue
             if type(value) in SCALAR_TYPES:
                 # `compute_checksums` compares all but timestamps and deadlines.
                 values |= {name: (bool(value),)} if name in reassigned_names else {}
@@ -149,7 +155,9 @@ def find_lost_value(websocket: WebSocket, expected: Values, is_rollout: bool) ->
     return None
 
 
-def list_attached_values(websocket: WebSocket) -> Iterator[tuple[str, object]]:
+def list_attached_values(
+    websocket: WebSocket, dead_values: DeadValues | None
+) -> Iterator[tuple[str, object]]:
     variables = (it for frame in websocket.list_frames() for it in frame.f_locals.values())
     wrapper: Any = next((it for it in variables if get_kind(type(it)) == "connection"), None)
     scope = websocket.scope
@@ -160,7 +168,9 @@ def list_attached_values(websocket: WebSocket) -> Iterator[tuple[str, object]]:
     for key in scope.keys() - FRAMEWORK_SCOPE_KEYS:
         yield f"websocket.scope[{key!r}]", scope[key]
     for variable, value in websocket.context_variables.items():
-        if variable is not OWNER:
+        if variable is not OWNER and not (
+            dead_values and dead_values.is_dead_context_variable(websocket.list_frames(), variable)
+        ):
             yield f"{variable.name}.get()", value
 
 

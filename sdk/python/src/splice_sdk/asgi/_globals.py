@@ -38,6 +38,7 @@ from ._changes import (
 )
 from ._code import list_stored_names
 from ._connection_values import MAX_RESTART_AGE_S, ValueReader, find_lost_value
+from ._dead_values import DeadValues
 from ._exclusions import Exclusions
 from ._flow import Await, list_source_names
 from ._hooks import Hooks
@@ -271,7 +272,10 @@ class Globals:
             return is_assigned or (not is_scalar and usage.may_change(attribute, True))
 
         return ValueReader(
-            is_shared, lambda name, it: may_change(name, type(it) in SCALAR_TYPES), encoder.nodes
+            is_shared,
+            lambda name, it: may_change(name, type(it) in SCALAR_TYPES),
+            encoder.nodes,
+            DeadValues(self._tracker.usage.list_uses, self.namespaces.expand_names),
         )
 
     def read_permits(self) -> Permits:

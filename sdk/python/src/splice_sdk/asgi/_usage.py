@@ -41,6 +41,14 @@ class Usage:
     def add_source(self, source: bytes) -> None:
         self._is_complete &= self._add_source(source)
 
+    def list_uses(self, name: str) -> list[list[ast.AST]]:
+        """Return each node with `name`, followed by its ancestors."""
+        uses = [[it] for it in self._uses.get(name, ())]
+        for use in uses:
+            while parent := self._parents.get(use[-1]):
+                use.append(parent)
+        return uses
+
     def is_write_only(self, name: str) -> bool:
         """Return whether a module's variable is only updated, and never read."""
         has_reflection = not REFLECTION_NAMES.isdisjoint(self._uses)

@@ -1,0 +1,154 @@
+"""Finds the changed values of a connection whose reset cannot alter what its endpoint does.
+
+See journal/bug-asgi-dead-values-refuse-moves.md.
+"""
+
+import ast
+import asyncio
+import contextvars
+import functools
+import time
+from collections.abc import Callable, Iterable
+from types import CodeType, FrameType
+
+from ._code import is_application_file
+from ._flow import CALL_OPNAMES, build_graph, find_await_index, get_source_start
+from ._mutation import get_identifier
+
+ORDER_OPERATORS = (ast.Lt, ast.LtE, ast.Gt, ast.GtE)
+# One use of a variable, followed by its ancestors.
+Use = list[ast.AST]
+
+
+class DeadValues:
+    def __init__(
+        self,
+        list_uses: Callable[[str], list[Use]],
+        expand_names: Callable[[Iterable[str]], set[str]],
+    ) -> None:
+        self._list_uses = list_uses
+        self._expand_names = expand_names
+        self._get_reads = functools.cache(self._list_reads)
+        self._is_set_first = functools.cache(self._check_set_order)
+
+    def is_dead_local(self, frames: list[FrameType], key: str, value: object) -> bool:
+        """`key` has the name of a function and of its variable."""
+        if isinstance(value, asyncio.Future):
+            uses = self._get_reads(key) if value.done() else []
+            return bool(uses) and all(map(is_cancellation_use, uses))
+        if not isinstance(value, float) or not value:
+            return False
+        age_s = min(time.time() - value, time.monotonic() - value, key=abs)
+        frame = next((it for it in frames if it.f_code.co_name == key.split()[0]), None)
+        uses = self._get_reads(key)
+        return bool(frame and uses and all(is_expired_use(it, age_s, frame) for it in uses))
+
+    def is_dead_context_variable(
+        self, frames: list[FrameType], variable: contextvars.ContextVar[object]
+    ) -> bool:
+        """Return whether the endpoint always sets `variable` before other code can read it."""
+        frames = [it for it in frames if is_application_file(it.f_code.co_filename)]
+        return any(
+            self._is_set_first(frame.f_code, frame.f_lasti, name)
+            for frame in frames[-1:]
+            for name in frame.f_code.co_names
+            if frame.f_globals.get(name) is variable
+            if all(name not in it.f_code.co_names for it in frames[:-1])
+        )
+
+    def _check_set_order(self, code: CodeType, offset: int, name: str) -> bool:
+        graph, position = build_graph(code), find_await_index(code, offset)
+        instructions = graph.instructions
+        set_loads = {
+            index
+            for index, it in enumerate(instructions[:-1])
+            if it.argval == name and instructions[index + 1].argval == "set"
+        }
+        starts = {get_source_start(instructions[it]) for it in set_loads}
+        set_calls = {
+            index
+            for index, it in enumerate(instructions)
+            if it.opname in CALL_OPNAMES and get_source_start(it) in starts
+        }
+        # A handler of a disconnect may await, as long as it does not name the variable.
+        on_path = graph.find_reachable(
+            position, lambda it: [] if it in set_calls else graph.successors[it]
+        )
+        reachable = graph.find_reachable(
+            position, lambda it: [] if it in set_calls else graph.list_edges(it)
+        )
+        names = (instructions[it].argval for it in reachable - set_loads)
+        return (
+            bool(on_path & set_calls)
+            and all(instructions[it].opname != "YIELD_VALUE" for it in on_path - {position})
+            and name not in self._expand_names(it for it in names if type(it) is str)
+        )
+
+    def _list_reads(self, key: str) -> list[Use]:
+        function_name, name = key.split()
+        return [
+            use
+            for use in self._list_uses(name)
+            if isinstance(node := use[0], ast.Name)
+            if isinstance(node.ctx, ast.Load) or isinstance(use[1], ast.AugAssign)
+            if any(isinstance(it, ast.AsyncFunctionDef) and it.name == function_name for it in use)
+        ]
+
+
+def skip_truth_test(use: Use) -> Use:
+    """Return the outermost of `name`, `not name` and `name is None`, with its ancestors."""
+    match use[1]:
+        case (
+            ast.UnaryOp(op=ast.Not())
+            | ast.Compare(ops=[ast.Is() | ast.IsNot()], comparators=[ast.Constant(value=None)])
+        ):
+            return use[1:]
+    return use
+
+
+def find_guarded_node(use: Use) -> ast.AST | None:
+    """Return the only operand or statement that a truth test of the variable decides on."""
+    test, parent, *_ = skip_truth_test(use)
+    match parent:
+        case ast.BoolOp(values=[first, second, *_]) if first is test:
+            return second
+        case ast.If(body=[ast.Expr(value=call), *others], orelse=[]) if parent.test is test:
+            calls = (it for other in others for it in ast.walk(other) if isinstance(it, ast.Call))
+            is_cleanup = all(isinstance(it, ast.Try | ast.With | ast.Expr) for it in others)
+            return (
+                call
+                if is_cleanup and all(get_identifier(it.func) == "suppress" for it in calls)
+                else None
+            )
+    return None
+
+
+def is_cancellation_use(use: Use) -> bool:
+    """Return whether `use` treats a finished task like None."""
+    match use[1:3]:
+        case [ast.Attribute(attr="cancel" | "done" | "add_done_callback"), _]:
+            return True
+        case [ast.Await(), ast.Expr()]:
+            return True
+    match find_guarded_node(use):
+        case (
+            ast.Call(func=ast.Attribute(value=receiver, attr="cancel" | "done"))
+            | ast.UnaryOp(operand=ast.Call(func=ast.Attribute(value=receiver, attr="done")))
+        ):
+            return get_identifier(receiver) == get_identifier(use[0])
+    return False
+
+
+def is_expired_use(use: Use, age_s: float, frame: FrameType) -> bool:
+    """Return whether `use` only compares the age of a timestamp with a limit below `age_s`."""
+    is_operand = isinstance(use[1], ast.BinOp)
+    match use[2] if is_operand else find_guarded_node(use):
+        case ast.Compare(
+            left=ast.BinOp(op=ast.Sub(), right=timestamp), ops=[operator], comparators=[limit]
+        ) if isinstance(operator, ORDER_OPERATORS):
+            is_timestamp = get_identifier(timestamp) == get_identifier(use[0])
+            limit_s = limit.value if isinstance(limit, ast.Constant) else None
+            if isinstance(limit, ast.Name) and limit.id in frame.f_code.co_names:
+                limit_s = frame.f_globals.get(limit.id)
+            return is_timestamp and isinstance(limit_s, int | float) and limit_s < age_s
+    return False
