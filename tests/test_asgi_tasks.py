@@ -345,6 +345,19 @@ async def repeat_in_executor() -> None:
         STEP_EVENTS.append("step")
 
 
+async def repeat_under_timeout() -> None:
+    while True:
+        await asyncio.wait_for(asyncio.to_thread(run_step), LONG_DELAY_S)
+        STEP_EVENTS.append("step")
+
+
+async def repeat_under_gather() -> None:
+    loop = asyncio.get_running_loop()
+    while True:
+        await asyncio.gather(asyncio.to_thread(run_step), loop.run_in_executor(None, time.sleep, 0))
+        STEP_EVENTS.append("step")
+
+
 async def repeat_in_anyio_thread() -> None:
     while True:
         await anyio.to_thread.run_sync(run_step)
@@ -371,7 +384,15 @@ async def wait_for_step(websocket: WebSocket) -> None:
 
 
 @pytest.mark.parametrize(
-    "run_loop", [repeat_to_thread, repeat_in_executor, repeat_in_anyio_thread, repeat_under_shield]
+    "run_loop",
+    [
+        repeat_to_thread,
+        repeat_in_executor,
+        repeat_in_anyio_thread,
+        repeat_under_shield,
+        repeat_under_timeout,
+        repeat_under_gather,
+    ],
 )
 def test_periodic_work_moves_between_its_iterations(run_loop: Any) -> None:
     STEP_EVENTS.clear()
@@ -380,6 +401,44 @@ def test_periodic_work_moves_between_its_iterations(run_loop: Any) -> None:
         events = list(STEP_EVENTS)
     assert client.messages == ["a"]
     assert events == (["call", "step"] * len(events))[: len(events)]
+
+
+def test_timeout_of_a_deferred_thread_call_is_suspended_until_the_abort() -> None:
+    timeout_s = 1
+    end_times: list[tuple[str, float]] = []
+
+    async def repeat_call() -> None:
+        while True:
+            try:
+                await asyncio.wait_for(asyncio.to_thread(time.sleep, 0.02), timeout_s)
+                end_times.append(("result", time.monotonic()))
+            except TimeoutError:
+                end_times.append(("timeout", time.monotonic()))
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
+        task = asyncio.create_task(repeat_call())
+        yield
+        task.cancel()
+
+    async def wait_for_iteration() -> None:
+        while not end_times:
+            await asyncio.sleep(0.01)
+
+    async def abort_move(source: LocalInstance) -> None:
+        await wait_for_iteration()
+        await source.request_answer(Event.DRAIN, await source.copy_parts())
+        end_times.clear()
+        await asyncio.sleep(1.2 * timeout_s)
+        assert not end_times
+        abort_time = time.monotonic()
+        await source.send_event(Event.RESUME)
+        await wait_for_iteration()
+        outcome, end_time = end_times[0]
+        assert outcome == "result" or end_time > abort_time + timeout_s / 2
+
+    app = Starlette(lifespan=run_lifespan)
+    run_scenario(lambda context: asgi.create_service(context, app), abort_move)
 
 
 def test_loop_that_reads_a_feed_on_a_thread_refuses_the_move() -> None:

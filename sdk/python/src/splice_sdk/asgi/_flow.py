@@ -32,6 +32,9 @@ LOGGING_NAMES = {"print", "debug", "info", "warning", "error", "exception", "log
 REMOVAL_NAMES = {"pop", "popleft", "popitem", "get_nowait", "heappop"}
 # A restart may repeat a call of one of these.
 PURE_NAMES = {"get_running_loop", "get_event_loop", "partial", "is_set"} | LOGGING_NAMES
+# An await of these counts as one call, with the calls on threads among their arguments.
+WRAPPER_NAMES = {"wait_for", "gather"}
+THREAD_CALL_NAMES = {"to_thread", "run_in_executor"}
 CALL_OPNAMES = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
 AWAIT_END_PREFIXES = ("RESUME", "JUMP_BACKWARD_NO_INTERRUPT", "END_SEND")
 
@@ -257,7 +260,12 @@ def starts_iteration(code: CodeType, offset: int) -> bool:
     if any(it.opname in ("YIELD_VALUE", *STATE_OPNAMES) for it in earlier):
         return False
     call_count = sum(it.opname in CALL_OPNAMES for it in earlier)
-    call_count -= sum(it.opcode in dis.hasname and it.argval in PURE_NAMES for it in earlier)
+    names = [it.argval for it in earlier if it.opcode in dis.hasname]
+    call_count -= sum(it in PURE_NAMES for it in names)
+    if not WRAPPER_NAMES.isdisjoint(names) and not THREAD_CALL_NAMES.isdisjoint(names):
+        if any(it.opname == "GET_ITER" for it in earlier):
+            return False  # A comprehension may have effects in a code object of its own.
+        call_count -= sum(it in WRAPPER_NAMES | THREAD_CALL_NAMES for it in names) - 1
     variables = (graph.list_variables(it, LOAD_PREFIXES) for it in range(head, position))
     changing_names = analyze_await(code, offset).loop_stored_names
     return call_count <= 1 and all(map(changing_names.isdisjoint, variables))

@@ -66,8 +66,8 @@ class TaskRecord:
     has_iterated: bool = False
     # An iteration of its loop has started with a call on a thread.
     repeats_thread_call: bool = False
-    # The function that submits such a call, and the future that the task has got for it.
-    deferred_call: tuple[Callable[[], Any], "asyncio.Future[Any]"] | None = None
+    # By the future that the task or its child has got for such a call: what submits it.
+    deferred_calls: dict["asyncio.Future[Any]", Callable[[], Any]] = field(default_factory=dict)
     # The adapter has cancelled it after a move.
     is_abandoned: bool = False
     was_cancelled: bool = False

@@ -20,7 +20,14 @@ from ._feeds import Feeds, find_callback_code
 from ._flow import starts_iteration
 from ._startup_reads import is_result_read
 from ._task_record import TaskRecord
-from ._thread_calls import defer_thread_calls, find_idle_frames, submit_deferred_call
+from ._thread_calls import (
+    cancel_deferred_calls,
+    defer_thread_calls,
+    find_idle_frames,
+    is_new_thread_task,
+    submit_deferred_calls,
+    suspend_timeout,
+)
 from ._waits import (
     Wait,
     classify_wait,
@@ -70,6 +77,8 @@ class Tasks:
         self.startup_task: asyncio.Task[Any] | None = None
         # From the drain on, a loop of thread calls starts no further one.
         self.defers_thread_calls = False
+        # By each `to_thread` task under `wait_for` or `gather`: the paused loop that awaits it.
+        self._paused_parents: dict[Any, TaskRecord] = {}
         self._resumed = asyncio.Event()
         self._pause_ended = asyncio.Event()
         install_task_factory()
@@ -268,7 +277,7 @@ class Tasks:
             try:
                 future = coroutine.throw(error) if error else coroutine.send(None)
             except BaseException as end:
-                submit_deferred_call(record)
+                submit_deferred_calls(record)
                 if isinstance(end, StopIteration):
                     return end.value
                 raise
@@ -290,11 +299,11 @@ class Tasks:
 
     @staticmethod
     def _may_be_call(record: TaskRecord) -> bool:
-        return record.future is None or record.deferred_call is not None
+        return record.future is None or bool(record.deferred_calls)
 
     def _find_deferring_record(self) -> TaskRecord | None:
         task = asyncio.current_task() if self.defers_thread_calls else None
-        record = self.records.get(task) if task else None
+        record = self._paused_parents.get(task) or (self.records.get(task) if task else None)
         return record if record and record.repeats_thread_call else None
 
     def _pause_before_thread_call(
@@ -304,7 +313,7 @@ class Tasks:
         if (task := asyncio.current_task()) is None or self.records.get(task) is not record:
             return  # An endpoint or a request keeps its hold.
         frames = find_idle_frames(list_frames(coroutine), record)
-        if not frames and not record.deferred_call:
+        if not frames and not record.deferred_calls:
             return
         record.wait = Wait.SLEEP
         if frames and not record.should_hold(frames):
@@ -318,14 +327,26 @@ class Tasks:
                     SLOW_THREAD_CALL_S, self.update_hold, coroutine, record
                 )
                 return
-            try:
-                while self.defers_thread_calls and self._may_be_call(record):
-                    yield from self._pause_ended.wait().__await__()
-            except asyncio.CancelledError:
-                record.deferred_call = None
-                raise
-        submit_deferred_call(record)
+            if self._may_be_call(record) or any(map(is_new_thread_task, record.children)):
+                yield from self._wait_for_pause_end(coroutine, record)
+        submit_deferred_calls(record)
         self.update_hold(coroutine, record)
+
+    def _wait_for_pause_end(
+        self, coroutine: object, record: TaskRecord
+    ) -> Generator[Any, Any, None]:
+        children = dict.fromkeys(record.children, record)
+        self._paused_parents.update(children)
+        try:
+            with suspend_timeout(list_frames(coroutine)):
+                while self.defers_thread_calls:
+                    yield from self._pause_ended.wait().__await__()
+        except asyncio.CancelledError:
+            cancel_deferred_calls(record)
+            raise
+        finally:
+            for child in children:
+                del self._paused_parents[child]
 
     def _find_gate(
         self, coroutine: object, record: TaskRecord, error: BaseException | None
