@@ -1,7 +1,9 @@
 """What `agent --stop-instances` signals, and what its exit status says."""
 
+import contextlib
 import os
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -9,9 +11,11 @@ from pathlib import Path
 from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
 
 
-def create_service(cluster: Cluster, name: str, *arguments: str) -> None:
-    listen = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
+def create_service(cluster: Cluster, name: str, *arguments: str) -> int:
+    port = cluster.allocate_port()
+    listen = f"--listen=tcp://0.0.0.0:{port}"
     cluster.run_command("service", "create", name, listen, "--host=host-1", *arguments)
+    return port
 
 
 def build_stop_arguments(cluster: Cluster, host: str) -> list[str]:
@@ -101,3 +105,27 @@ def test_exit_status_names_a_hung_holder_that_was_killed(tmp_path: Path) -> None
             finally:
                 os.kill(pid, signal.SIGKILL)
             assert "lost their state and connections: hung" in stop.communicate()[1]
+
+
+def test_sources_that_redirect_a_dead_gateway_delay_no_signal(tmp_path: Path) -> None:
+    with (
+        run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        gateway = cluster.gateways[-1]
+        for index in range(9):
+            port = create_service(cluster, f"room-{index}", "--", *LEDGER_COMMAND)
+            client = stack.enter_context(socket.create_connection((gateway.public_ip, port), 30))
+            client.sendall(b"request\n")
+            assert client.recv(1)
+        gateway.kill()
+        command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        directory = Path(cluster.get_node("host-1").data_directory)
+
+        def count_signals() -> int:
+            return len(list(directory.glob("*/*/reports/termination")))
+
+        wait_until(lambda: count_signals() >= 8, "the first signals")
+        # After 22 s without progress, the command signals every instance anyway.
+        wait_until(lambda: count_signals() == 9, "the last signal", timeout_s=21)

@@ -262,6 +262,7 @@ async fn enforce_directive(
     process: &Process,
 ) {
     wait_for_directive(assignment.clone(), |directive| directive != Directive::Run).await;
+    crate::shutdown::record_departure(&host.directory, assignment.borrow().instance_id);
     let retire_timeout = async {
         loop {
             sleep(Duration::from_millis(host.get_config().retire_timeout_ms)).await;

@@ -34,14 +34,18 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(250);
 /// SIGTERM starts a holder's termination timeout, so no more get it than the default of control's
 /// `max_moves_per_host` admits at once.
 const MAX_TERMINATING_INSTANCES: usize = 8;
-/// If no instance exits for this long, none can move, and all the others get SIGTERM too.
+/// If no instance departs for this long, none can move, and all the others get SIGTERM too.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(22);
+/// In the directory of an instance that has released its service, or is told to stop.
+const DEPARTURE_FILE_NAME: &str = "departed";
 
 /// An instance whose SDK process has got SIGTERM.
 struct Termination {
     service_name: String,
     /// Its `ONLY_COPY_FILE_PATH`, which the agent removes after the exit.
     file: Option<File>,
+    /// It needs no move any more, but may redirect a silent gateway until its termination timeout.
+    has_departed: bool,
 }
 
 struct Shutdown<'a> {
@@ -50,7 +54,7 @@ struct Shutdown<'a> {
     /// The instances that got SIGTERM before they had an SDK process. A wrapper may survive that.
     starting_ids: HashSet<InstanceId>,
     lost_services: Vec<String>,
-    last_exit_time: Instant,
+    last_progress_time: Instant,
 }
 
 /// Sends SIGTERM to each instance, at which a holder asks for its own move, and waits for the exits.
@@ -67,7 +71,7 @@ pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
         terminations: HashMap::new(),
         starting_ids: HashSet::new(),
         lost_services: Vec::new(),
-        last_exit_time: Instant::now(),
+        last_progress_time: Instant::now(),
     };
     for scan_index in 0.. {
         let instances = discovery::find_instances(&directory, &HashSet::new())?;
@@ -80,6 +84,7 @@ pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
         } else if scan_index == 0 {
             eprintln!("Waiting for {} instances to move or exit", processes.len());
         }
+        shutdown.record_departures();
         shutdown.signal_instances(&processes)?;
         let _ =
             timeout(SCAN_INTERVAL, join_all(processes.values().map(Process::wait_for_exit))).await;
@@ -97,22 +102,38 @@ pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
 impl Shutdown<'_> {
     fn record_exits(&mut self, processes: &HashMap<InstanceId, Process>) {
         for (_, exited) in self.terminations.extract_if(|id, _| !processes.contains_key(id)) {
-            self.last_exit_time = Instant::now();
+            self.last_progress_time = Instant::now();
             if exited.file.is_some_and(|file| file.metadata().is_ok_and(|it| it.len() > 0)) {
                 self.lost_services.push(exited.service_name);
             }
         }
     }
 
+    fn record_departures(&mut self) {
+        for (&id, termination) in self.terminations.iter_mut().filter(|(_, it)| !it.has_departed) {
+            if self.directory.instance_path(id).join(DEPARTURE_FILE_NAME).exists() {
+                termination.has_departed = true;
+                self.last_progress_time = Instant::now();
+            }
+        }
+    }
+
+    fn count_pending_terminations(&self) -> usize {
+        self.terminations.values().filter(|it| !it.has_departed).count()
+    }
+
     fn signal_instances(&mut self, processes: &HashMap<InstanceId, Process>) -> Result<()> {
-        let is_stalled = self.last_exit_time.elapsed() >= PROGRESS_TIMEOUT;
+        let is_stalled = self.last_progress_time.elapsed() >= PROGRESS_TIMEOUT;
         let max_count = if is_stalled { usize::MAX } else { MAX_TERMINATING_INSTANCES };
-        if self.terminations.len() >= max_count.min(processes.len()) {
+        if self.count_pending_terminations() >= max_count
+            || self.terminations.len() >= processes.len()
+        {
             return Ok(());
         }
         let sdk_pids: Vec<_> = iter_pids()?.filter(|&pid| has_sdk_thread(pid)).collect();
         for (&instance_id, process) in processes {
-            if self.terminations.len() >= max_count || self.terminations.contains_key(&instance_id)
+            if self.count_pending_terminations() >= max_count
+                || self.terminations.contains_key(&instance_id)
             {
                 continue;
             }
@@ -140,8 +161,14 @@ impl Shutdown<'_> {
         }
         let service_name = load_assignment(self.directory, instance_id)
             .map_or_else(|| format!("that of instance {instance_id}"), |it| it.service_name);
-        self.terminations.insert(instance_id, Termination { service_name, file });
+        self.terminations
+            .insert(instance_id, Termination { service_name, file, has_departed: false });
     }
+}
+
+/// Tells `stop_instances` that the instance `instance_id` needs no move any more.
+pub(crate) fn record_departure(directory: &DataDirectory, instance_id: InstanceId) {
+    let _ = File::create(directory.instance_path(instance_id).join(DEPARTURE_FILE_NAME));
 }
 
 /// Returns whether `stop_instances` is running.

@@ -71,7 +71,13 @@ impl RouteMap {
 
     pub(super) fn remove_host(&mut self, name: &str, force: bool) -> Result<(), ApiError> {
         self.cluster.get_host(name)?;
-        let instance_count = self.index.count_instances(name);
+        // A source that only redirects outlasts its evacuation, and has no state to lose.
+        let instance_ids = self.index.host_instances.get(name).into_iter().flatten();
+        let is_ignored = |id| {
+            self.cluster.is_version_4()
+                && self.find_instance(id).is_some_and(|(service, it)| service.is_past_source(it))
+        };
+        let instance_count = instance_ids.filter(|&&id| !is_ignored(id)).count();
         if instance_count > 0 && !force {
             let message = format!(
                 "host {name} has {instance_count} instances: evacuate it, or use force if it is \

@@ -18,6 +18,7 @@ mod ownership;
 mod power_off;
 mod reachability;
 mod rebalance;
+mod redirects;
 mod registration;
 mod replacement;
 mod replicas;

@@ -13,8 +13,6 @@ use crate::{
     service::{MoveRecord, ServiceRecord},
 };
 
-/// Extended redirects leave this many addresses of a pool, for a target and its replica.
-const MIN_FREE_ADDRESS_COUNT: u64 = 2;
 /// The last retry of a terminating holder may start this much slower than the holder did.
 const RETRY_START_MARGIN_MS: u64 = 6_000;
 /// A target that starts this much slower than the holder did may be hung.
@@ -100,28 +98,6 @@ impl Observation<'_> {
         let first = service.get_successor().filter(|_| service.route.holder.is_none())?;
         let reason = self.find_start_failure(service, &first.host, first.launched_at_ms)?;
         Some(Decision::AbandonTarget { service_id, epoch: first.first_placement.epoch, reason })
-    }
-
-    fn check_redirects(&self, service: &ServiceRecord) -> Option<Decision> {
-        let (version, cluster) = (service.redirects.route_version?, &self.map.cluster);
-        let is_known = self.is_known_to_all_gateways(service, version);
-        let is_capacity_low = service.iter_redirecting_instances().any(|instance| {
-            cluster.hosts.get(&instance.host).is_some_and(|host| {
-                let instance_count = self.map.index.count_instances(&instance.host);
-                cluster.count_free_addresses(&host.registration.pool) < MIN_FREE_ADDRESS_COUNT
-                    || host.registration.max_instances.is_some_and(|max| instance_count >= max)
-            })
-        });
-        let decision =
-            Decision::EndRedirects { service_id: service.id(), epoch: service.holder_epoch };
-        (is_known || is_capacity_low && self.is_launch_waiting()).then_some(decision)
-    }
-
-    fn is_launch_waiting(&self) -> bool {
-        let mut next_moves = self.map.index.queues.values().filter_map(BTreeSet::first);
-        next_moves.any(|&((due_at_ms, _), _)| due_at_ms <= self.now_ms)
-            || self.iter_due_replicas().next().is_some()
-            || self.map.iter_in_transition().any(ServiceRecord::is_unavailable)
     }
 
     fn check_move(&self, service: &ServiceRecord, record: &MoveRecord) -> Option<Decision> {
@@ -220,7 +196,7 @@ impl Observation<'_> {
     }
 
     /// Returns whether every live gateway of the service's group has applied `version`.
-    fn is_known_to_all_gateways(&self, service: &ServiceRecord, version: MapVersion) -> bool {
+    pub fn is_known_to_all_gateways(&self, service: &ServiceRecord, version: MapVersion) -> bool {
         self.map.cluster.get_group(service.spec.group_name()).iter_registered().all(|gateway| {
             self.get_gateway_load(gateway).is_some_and(|load| load.applied_version >= version)
                 || gateway.is_stopped

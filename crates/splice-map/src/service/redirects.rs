@@ -15,6 +15,18 @@ pub(crate) struct Redirects {
     pub route_version: Option<MapVersion>,
 }
 
+impl Cluster {
+    /// Returns whether `name` is cordoned and shares its pool. Its agent may stop next, which would
+    /// leave an address on its interface that another host can get.
+    pub fn is_leaving_shared_pool(&self, name: &str) -> bool {
+        self.hosts.get(name).is_some_and(|host| {
+            let pool = &host.registration.pool;
+            host.is_cordoned
+                && self.hosts.values().filter(|it| it.registration.pool == *pool).count() > 1
+        })
+    }
+}
+
 impl ServiceRecord {
     /// Iterates over the instances that may listen on a released placement.
     pub fn iter_redirecting_instances(&self) -> impl Iterator<Item = &InstanceRecord> {
@@ -22,6 +34,13 @@ impl ServiceRecord {
             Directive::Run => instance.addresses.len() > 1,
             directive => directive == Directive::Retire,
         })
+    }
+
+    /// Returns whether `instance` is the source of a move that has finished before its exit.
+    pub fn is_past_source(&self, instance: &InstanceRecord) -> bool {
+        let mut attempts = self.moves.iter().filter_map(|record| record.attempt.as_ref());
+        instance.directive == Directive::Retire
+            && attempts.all(|attempt| attempt.source.instance_id != instance.id())
     }
 
     /// Ends the extended redirects of the placements below `epoch`.
@@ -44,6 +63,12 @@ impl ServiceRecord {
         if epoch < self.redirects.min_epoch {
             return;
         }
+        // The evacuation then finishes only when the agent has removed the address.
+        if self.get_instance(instance_id).is_some_and(|it| cluster.is_leaving_shared_pool(&it.host))
+            && epoch < self.holder_epoch
+        {
+            return self.end_redirects(self.holder_epoch, cluster);
+        }
         self.redirects.route_version = Some(self.route.version);
         if let Some(instance) = self.get_instance_mut(instance_id) {
             instance.is_redirect_extended = instance.directive == Directive::Retire;
@@ -58,6 +83,18 @@ impl ServiceRecord {
             self.iter_moves(MovePhase::Retiring).find(is_from_placement).map(MoveRecord::id);
         if let Some(move_id) = move_id {
             self.finish_move(move_id, MoveOutcome::Completed, None, cluster);
+        }
+    }
+
+    /// Ends the redirects if a source on the host of the stopped instance `instance_id` may have a
+    /// lock or a port that this instance needed.
+    pub(super) fn end_conflicting_redirects(&mut self, instance_id: InstanceId, cluster: &Cluster) {
+        let stopped = self.get_instance(instance_id).filter(|it| it.directive == Directive::Run);
+        let has_conflict = stopped.is_some_and(|stopped| {
+            self.instances.iter().any(|it| it.is_redirect_extended && it.host == stopped.host)
+        });
+        if has_conflict {
+            self.end_redirects(self.holder_epoch, cluster);
         }
     }
 

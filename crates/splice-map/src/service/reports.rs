@@ -191,6 +191,7 @@ impl ServiceRecord {
     }
 
     fn handle_stop(&mut self, instance_id: InstanceId, reason: String, cluster: &mut Cluster) {
+        self.end_conflicting_redirects(instance_id, cluster);
         if let Some(instance) = self.get_instance(instance_id)
             && instance.directive == Directive::Run
         {

@@ -93,3 +93,30 @@ fn join_respects_the_budgets_of_the_fleet_and_the_gateways() {
         join_service(&mut fleet, 3).unwrap();
     }
 }
+
+#[test]
+fn extended_redirect_ends_when_its_source_is_needed_as_the_standby() {
+    for trigger in ["SIGTERM", "move", "silent holder"] {
+        let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+        let source = start_service(&mut fleet, 1);
+        let epoch = fleet.get_instance_view(source).route.unwrap().holder.unwrap().epoch;
+        fleet.request_move(build_move("s1"));
+        let holder = join_service(&mut fleet, 1).unwrap();
+        fleet.report(holder, InstanceReport::Ready { pid: 1 });
+        let grant = fleet.get_instance_view(holder).route.unwrap().pending.unwrap();
+        fleet.silence_nodes(&["g0"]);
+        fleet.report(source, build_release(&grant, 0));
+        fleet.report(source, InstanceReport::RedirectExtended { epoch });
+        let is_extended =
+            |fleet: &Fleet| fleet.get_instance_view(source).min_redirect_epoch <= Some(epoch);
+        tick_with_heartbeats(&mut fleet, holder, 10_000);
+        assert!(is_extended(&fleet));
+        match trigger {
+            "SIGTERM" => fleet.report(holder, InstanceReport::MoveRequested),
+            "move" => drop(fleet.request_move(build_move("s1"))),
+            _ => fleet.tick_for(4_000),
+        }
+        fleet.tick();
+        assert!(!is_extended(&fleet), "{trigger}");
+    }
+}

@@ -2,6 +2,7 @@
 
 use splice_api::*;
 use splice_map::Command;
+use splice_proto::id::InstanceId;
 
 use crate::fleet::*;
 
@@ -179,4 +180,73 @@ fn repeated_request_of_the_holder_causes_one_move() {
     }
     assert_eq!(fleet.map.list_moves(&MoveQuery::default()).len(), 1);
     assert_ne!(fleet.get_holder("s0").host, "h0");
+}
+
+impl Fleet {
+    /// Moves `s0` from `h0` to `h1` while the gateway is dead, and returns the redirecting source.
+    fn extend_redirect(&mut self) -> InstanceId {
+        self.create_services(1, Some("h0"));
+        let view = self.get_instance_view(self.get_holder("s0").instance_id);
+        let epoch = view.route.unwrap().holder.unwrap().epoch;
+        let (source, grant) = self.grant_move();
+        self.silence_nodes(&["g0"]);
+        self.report(source, build_release(&grant, 0));
+        self.report(source, InstanceReport::RedirectExtended { epoch });
+        self.tick_for(10_000);
+        assert!(self.has_extended_redirect());
+        source
+    }
+
+    fn has_extended_redirect(&self) -> bool {
+        self.list_instances().iter().any(|(_, it)| it.is_redirect_extended)
+    }
+}
+
+#[test]
+fn extended_redirect_ends_for_a_terminating_holder() {
+    let mut fleet = Fleet::with_hosts(2, Default::default());
+    fleet.extend_redirect();
+    fleet.report(fleet.get_holder("s0").instance_id, InstanceReport::MoveRequested);
+    fleet.tick();
+    assert!(!fleet.has_extended_redirect());
+}
+
+#[test]
+fn extended_redirect_ends_if_a_target_on_its_host_exits_or_hangs() {
+    for is_hung in [false, true] {
+        let mut fleet = Fleet::with_hosts(2, Default::default());
+        let source = fleet.extend_redirect();
+        fleet.request_move(MoveRequest { max_attempts: Some(1), ..build_move("s0") });
+        fleet.tick_for(1_000);
+        assert!(fleet.has_extended_redirect());
+        let mut instances = fleet.list_instances().into_iter();
+        let (_, target) =
+            instances.find(|(host, it)| host == "h0" && it.instance_id != source).unwrap();
+        match is_hung {
+            true => fleet.tick_for(5_000),
+            false => fleet.report_exit(target.instance_id),
+        }
+        assert!(!fleet.has_extended_redirect());
+    }
+}
+
+#[test]
+fn extended_redirect_does_not_prevent_the_removal_of_its_host() {
+    let mut fleet = Fleet::with_hosts(2, Default::default());
+    fleet.extend_redirect();
+    let build_removal = |host: &str| Command::RemoveHost { name: host.to_owned(), force: false };
+    assert_eq!(fleet.apply(build_removal("h1")).unwrap_err().code, ErrorCode::Refused);
+    fleet.apply(build_removal("h0")).unwrap();
+}
+
+#[test]
+fn cordoned_host_keeps_no_address_of_a_shared_pool_for_a_redirect() {
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    for host in ["h0", "h1"] {
+        fleet.register_host(host, "10.0.0.1-10.0.0.20:7000").unwrap();
+    }
+    fleet.extend_redirect();
+    fleet.start_operation(crate::revisions::build_evacuation());
+    fleet.tick();
+    assert!(!fleet.has_extended_redirect());
 }
