@@ -70,6 +70,46 @@ testPrograms(WS_PRELUDE, {
   "the code after a module's sleep changes the state once": buildStart(
     "const started = sleep(1).then(() => { state.chips += 100; });",
   ),
+  "handleActivate keeps what it writes after a module's sleep": {
+    source: `
+      const state = { chips: 0, holderPid: 0 };
+      const ready = sleep(1);
+      const started = ready.then(() => {}).then(() => { state.chips += 100; });
+      wss.on("connection", (socket) => socket.on("message", async () => {
+        await started;
+        socket.send([state.holderPid === process.pid, state.chips].join());
+      }));
+      await serve({ state, async handleActivate() { await ready; state.holderPid = process.pid; } });`,
+    messages: ["", "", ""],
+    expected: ["true,100", "true,100"],
+  },
+  "a connection listener can await a module's sleep": {
+    source: `
+      const state = { chips: 0, listenerPid: 0 };
+      const ready = sleep(1).then(() => { state.chips += 100; });
+      wss.on("connection", async (socket) => {
+        await ready;
+        state.listenerPid = process.pid;
+        socket.on("message", () => socket.send([state.listenerPid === process.pid, state.chips].join()));
+      });
+      await serve({ state });`,
+    messages: ["", "", ""],
+    expected: ["true,100", "true,100"],
+  },
+  "the code after a module's sleep sets a movable timer once": {
+    source: `
+      import { Timers } from "splice-sdk/ws";
+      const state = { roundCount: 0 };
+      const timers = new Timers({ endRound() { state.roundCount++; } });
+      const started = sleep(1).then(() => { timers.set("endRound", 0); });
+      wss.on("connection", (socket) => socket.on("message", async () => {
+        await started;
+        socket.send(timers.snapshotTimers().entries.size + state.roundCount);
+      }));
+      await serve({ state, timers });`,
+    messages: ["", "", ""],
+    expected: ["1", "1"],
+  },
   "a module's timeout runs again if a function fills a local variable":
     buildLoader("() => loadPrices()"),
   "a module's timeout runs again if a method fills a local variable":

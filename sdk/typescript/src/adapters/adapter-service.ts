@@ -34,7 +34,7 @@ import { ModuleTimeouts, type TimeoutRecord } from "./work/module-timeouts.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
-import { finishStartup, resumeConsumers } from "./work/queue-consumers.js";
+import { finishStartup, resumeConsumers, resumeSharedConsumers } from "./work/queue-consumers.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
 import { resumeTimers, scanSubjects, snapshotTimers } from "./work/timers.js";
@@ -342,12 +342,24 @@ export abstract class AdapterService<Connections> implements Service {
 
   async handleActivate(instance: InstanceInfo): Promise<void> {
     const subscriptions = [...this.context.state.subscriptions.values()];
-    await this.#recovery?.finishRecovery(subscriptions.flatMap((it) => it.lossCause ?? []));
+    const lossCauses = subscriptions.flatMap((it) => it.lossCause ?? []);
+    const repeatTimeouts = () =>
+      this.#moduleTimeouts.repeatTimeouts(() => {
+        const [undoState, undoTimers] = [this.saveState(), this.#timers.saveTimers()];
+        return () => {
+          undoState();
+          undoTimers();
+        };
+      });
+    await this.#recovery?.finishRecovery(lossCauses, () => {
+      resumeSharedConsumers();
+      return repeatTimeouts();
+    });
     this.#recovery = undefined;
     this.#parts?.forgetKeys();
     resumeConsumers();
     this.#timers.startInitialTimers();
-    const repetition = this.#moduleTimeouts.repeatTimeouts(() => this.saveState());
+    const repetition = repeatTimeouts();
     resumeTimers(this.work.listTimers());
     const { handleActivate } = this.options;
     if (handleActivate) {

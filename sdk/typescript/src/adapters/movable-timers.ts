@@ -74,6 +74,14 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
     work.callListener(this.handlers[name], this.handlers, name, values, work.serviceOwner);
   }
 
+  /** @internal Returns the function that clears the timers that are set from now on. */
+  saveTimers(): () => void {
+    const firstId = this.#record.nextId;
+    return () => {
+      for (let id = firstId; id < this.#record.nextId; id++) this.clear(id);
+    };
+  }
+
   /** @internal */
   snapshotTimers(): TimersRecord {
     return this.#record;

@@ -1,8 +1,11 @@
 /** Decides what becomes on a target of the modules' timers, which wait for its activation. */
 
+import { promiseHooks } from "node:v8";
+
 import { waitForBlockers } from "../../awaiting.js";
+import { OWNER, type Owned } from "./owner.js";
 import type { PendingWork } from "./pending-work.js";
-import { getLoopTime, type TrackedTimer } from "./timers.js";
+import { getLoopTime, resumeTimers, type TrackedTimer } from "./timers.js";
 
 export type TimeoutRecord = [key: number, durationMs: number];
 
@@ -49,8 +52,8 @@ export class ModuleTimeouts {
   }
 
   /**
-   * Undoes what each of those timeouts changes, because the moved state has its effect. Call it before
-   * the timers resume. Input must wait for the result, or the listeners that they wake would be undone.
+   * Runs those timeouts, and undoes what each changes, because the moved state has its effect.
+   * Call it before the other timers resume.
    */
   async repeatTimeouts(saveState: () => () => void): Promise<void> {
     const pendingTimers = new Set<TrackedTimer>();
@@ -63,13 +66,33 @@ export class ModuleTimeouts {
       timer._onTimeout = (...values: unknown[]) => {
         timer._onTimeout = callback;
         pendingTimers.delete(tracked);
-        const undoChanges = saveState();
-        // This follows all microtasks that the callback causes, and precedes the next timer.
-        queueMicrotask(() => process.nextTick(undoChanges));
+        undoModuleChanges(saveState);
         Reflect.apply(callback, timer, values);
       };
     }
     this.#repeatedTimers.clear();
+    resumeTimers([...pendingTimers]);
     await waitForBlockers(() => [...pendingTimers].find((it) => !it.timer._destroyed), Infinity);
   }
+}
+
+/**
+ * Undoes the changes of the running callback and of its microtasks. It keeps those of a microtask
+ * that has an owner, such as a listener or `handleActivate` that has awaited the callback.
+ */
+function undoModuleChanges(saveState: () => () => void): void {
+  let undoChanges: (() => void) | undefined = saveState();
+  const stopHook = promiseHooks.onBefore((promise) => {
+    if ((promise as Owned)[OWNER]) {
+      undoChanges?.();
+      undoChanges = undefined;
+    } else undoChanges ??= saveState();
+  });
+  // This follows all microtasks that the callback causes, and precedes the next timer.
+  queueMicrotask(() =>
+    process.nextTick(() => {
+      stopHook();
+      undoChanges?.();
+    }),
+  );
 }

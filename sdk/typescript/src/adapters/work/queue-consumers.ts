@@ -3,6 +3,7 @@
 import type { Socket } from "node:net";
 
 import { sidecarSockets } from "../../runtime.js";
+import { getCurrentOwner } from "./owner.js";
 
 /** These commands remove what they return. Each may block, so a startup rarely waits for one. */
 const CONSUMING_COMMAND =
@@ -13,14 +14,25 @@ const STARTUP_TIMEOUT_MS = 10_000;
 
 /** Undefined once the process may consume. */
 let corkedSockets: Set<Socket> | undefined = new Set();
+/** The corked sockets on which another command waits behind that of the consumer. */
+const sharedSockets = new Set<Socket>();
 let startupTimer: NodeJS.Timeout | undefined;
 let hasStarted = false;
 
 /** Call it before each write. It holds `chunk` and all later output of `socket` back. */
 export function withholdConsumer(socket: Socket, chunk: unknown): void {
-  if (!corkedSockets || corkedSockets.has(socket) || sidecarSockets.has(socket)) return;
+  if (!corkedSockets || sidecarSockets.has(socket)) return;
   if (typeof chunk !== "string" && !Buffer.isBuffer(chunk)) return;
-  if (!CONSUMING_COMMAND.test(chunk.slice(0, HEAD_BYTES).toString("latin1"))) return;
+  const head = chunk.slice(0, HEAD_BYTES).toString("latin1");
+  if (corkedSockets.has(socket)) {
+    if (!head.startsWith("*") || CONSUMING_COMMAND.test(head)) return;
+    sharedSockets.add(socket);
+    // The activation waits for the restore hook, so the hook cannot wait for the activation.
+    const owner = getCurrentOwner();
+    if (owner && owner === owner.work.serviceOwner) socket.uncork();
+    return;
+  }
+  if (!CONSUMING_COMMAND.test(head)) return;
   corkedSockets.add(socket);
   socket.cork();
   if (hasStarted) return;
@@ -41,6 +53,10 @@ export function finishStartup(): void {
 
 export function isStarting(): boolean {
   return !hasStarted;
+}
+
+export function resumeSharedConsumers(): void {
+  for (const socket of sharedSockets) socket.uncork();
 }
 
 export function resumeConsumers(): void {

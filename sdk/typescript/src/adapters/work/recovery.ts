@@ -122,11 +122,15 @@ export class Recovery {
     throw isTransient ? new Error(cause) : new MoveRefusedError(cause);
   }
 
-  /** Closes the connections that are not exact. Close listeners must not run before the activation. */
-  async finishRecovery(lossCauses: string[]): Promise<void> {
+  /**
+   * Closes the connections that are not exact. Close listeners must not run before the activation.
+   * `resumeModules` resumes the modules' work that an unfinished connection listener may await.
+   */
+  async finishRecovery(lossCauses: string[], resumeModules: () => Promise<void>): Promise<void> {
     if (!this.#isVerified) {
       this.work.handleTimerStart = undefined;
       resumeTimers(this.#suspendedTimers);
+      await resumeModules();
       // Input must wait for the listeners, which may not have subscribed to it yet.
       await this.#waitForListeners(RECOVERY_TIMEOUT_MS);
       this.#verifyConnections();
