@@ -17,6 +17,9 @@ use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::
 const HOLDER_ANSWER_TIMEOUT_MS: u64 = 1_000;
 /// After this time, no gateway still reports an answer that the holder sent before a query.
 const DEFERRED_QUERY_TIMEOUT_MS: u64 = 3_000;
+/// How long a forced evacuation waits for the holder's answer. The replica of a dead holder has
+/// asked for its promotion by then.
+const FORCED_RELEASE_TIMEOUT_MS: u64 = 10_000;
 /// A replica has at least this time to start on a host that has missed heartbeats.
 const MIN_START_TIMEOUT_MS: u64 = 1_000;
 /// A replica that is ready reports its support within this time, unless it is built on release 0.2.0.
@@ -125,6 +128,18 @@ impl<'a> Observation<'a> {
             }
         };
         Some(Decision::Replicate { service_id: service.id(), step })
+    }
+
+    /// Limits the wait of an evacuation for a holder that is hung, or cut off from control.
+    pub fn check_evacuated_replica(&self, service: &ServiceRecord) -> Option<Decision> {
+        let query = service.replication.get_query().filter(|_| !service.evacuations.is_empty())?;
+        let timeout_ms = match service.is_release_forced() {
+            true => FORCED_RELEASE_TIMEOUT_MS,
+            false => self.config.queue_timeout_ms.max(FORCED_RELEASE_TIMEOUT_MS),
+        };
+        let step = ReplicaStep::ExpireRelease { query: query.version };
+        self.has_elapsed(query.asked_at_ms, timeout_ms)
+            .then(|| Decision::Replicate { service_id: service.id(), step })
     }
 
     /// Gives up the source's replica if the target does not start on the same host.

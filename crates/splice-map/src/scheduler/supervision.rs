@@ -66,6 +66,7 @@ impl Observation<'_> {
             decisions.extend(self.check_promotion(service));
             decisions.extend(self.check_redirects(service));
             decisions.extend(self.check_replica(service));
+            decisions.extend(self.check_evacuated_replica(service));
             decisions.extend(self.check_next_replica(service));
             decisions.extend(self.check_blocking_replica(service));
             decisions

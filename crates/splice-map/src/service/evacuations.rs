@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 use splice_api::{MoveRequest, OperationId};
 
 use super::{MoveGoal, MoveSchedule, ServiceRecord};
-use crate::state::Cluster;
+use crate::state::{Cluster, count_failure};
+
+const UNANSWERED_RELEASE_REASON: &str =
+    "its holder does not answer control, so its replica stays on the host; force drops the replica";
 
 /// Counts as one unfinished move of the evacuation `operation_id`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,6 +40,27 @@ impl ServiceRecord {
                 self.enqueue_move(request, schedule, cluster);
             } else {
                 cluster.reduce_move_count(operation_id);
+            }
+        }
+    }
+
+    /// Returns whether a forced evacuation waits for a replica that still hears its holder.
+    pub fn is_release_forced(&self) -> bool {
+        self.evacuations.iter().any(|it| it.force)
+            && self.replication.get_query().is_some_and(|query| query.is_for_release())
+    }
+
+    /// Drops the replica if that is forced. Otherwise the evacuations fail, because the replica may
+    /// have the only state that can be recovered.
+    pub(super) fn expire_evacuations(&mut self, cluster: &mut Cluster) {
+        if self.is_release_forced() {
+            return self.drop_replica();
+        }
+        for PendingEvacuation { operation_id, .. } in std::mem::take(&mut self.evacuations) {
+            let operation = cluster.operations.get_mut(&operation_id);
+            if let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) {
+                count_failure(operation, &self.spec.name, Some(UNANSWERED_RELEASE_REASON), false);
+                cluster.finish_unwatched_operation(operation_id);
             }
         }
     }

@@ -138,7 +138,7 @@ impl ReplicaQuery {
     }
 
     /// Returns whether neither instance has reported the other as lost.
-    fn is_for_release(&self) -> bool {
+    pub(super) fn is_for_release(&self) -> bool {
         self.drop_reason.is_none() && !self.is_promotion_requested
     }
 }
@@ -178,6 +178,10 @@ pub enum ReplicaStep {
     /// Releases the replica of `epoch`, because a target on its host may wait for a lock that it has.
     Release {
         epoch: Epoch,
+    },
+    /// Ends the evacuations that wait for the holder's answer to `query`.
+    ExpireRelease {
+        query: MapVersion,
     },
 }
 
@@ -316,6 +320,11 @@ impl ServiceRecord {
             ReplicaStep::Promote { epoch, reason } => {
                 if self.replication.find_replica(epoch).is_some() {
                     self.promote_replica(&reason, cluster);
+                }
+            }
+            ReplicaStep::ExpireRelease { query } => {
+                if self.replication.get_query().is_some_and(|it| it.version == query) {
+                    self.expire_evacuations(cluster);
                 }
             }
             ReplicaStep::ExpireQuery { query } => {

@@ -786,6 +786,29 @@ fn evacuation_of_a_replica_ends_with_its_drop_or_a_cancellation() {
     }
 }
 
+#[test]
+fn evacuation_of_a_replica_ends_if_its_holder_never_answers() {
+    for (force, timeout_ms) in [(true, 10_000), (false, 60_000)] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        let host = get_replica_host(&fleet, "s0");
+        let request = splice_api::EvacuateRequest { force, ..Default::default() };
+        let id = fleet.start_operation(Command::Evacuate { host, request }).operation_id.unwrap();
+        fleet.tick_for(timeout_ms - 500);
+        assert_eq!(fleet.map.get_operation(id).unwrap().finished_at_ms, None);
+        fleet.tick_for(1_000);
+        let operation = fleet.map.get_operation(id).unwrap();
+        assert!(operation.finished_at_ms.is_some(), "{operation:?}");
+        assert_eq!(operation.has_succeeded(), force, "{operation:?}");
+        assert_eq!(fleet.get_holder("s0").instance_id, holder_id);
+        let is_kept = fleet.get_instance_view(holder_id).replica == Some(replica);
+        assert_eq!(is_kept, !force);
+        if !force {
+            assert_contains(Some(operation.failures[0].reason.clone()), "does not answer");
+        }
+    }
+}
+
 fn start_evacuation(fleet: &mut Fleet, host: &str) -> splice_api::OperationId {
     let command = Command::Evacuate { host: host.to_owned(), request: Default::default() };
     fleet.start_operation(command).operation_id.unwrap()
