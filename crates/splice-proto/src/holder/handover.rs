@@ -134,11 +134,16 @@ impl<T> Holder<T> {
         self.handover().filter(|it| it.is_frozen()).map(|it| it.grant.target.epoch)
     }
 
+    /// Returns whether the service is released to another instance.
+    pub fn is_released(&self) -> bool {
+        matches!(self.phase, Phase::Released { .. })
+    }
+
     /// Returns whether the pause of a move has begun, and has not ended in an abort.
     pub fn is_paused_for_move(&self) -> bool {
         let step = self.handover().map(|handover| handover.step);
         matches!(step, Some(HandoverStep::Quiescing { .. } | HandoverStep::Frozen { .. }))
-            || matches!(self.phase, Phase::Released { .. })
+            || self.is_released()
     }
 
     /// Reports that clients are stalled since `pause_time`, which starts the freeze timeout.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Action, ExitReason, Holder, Phase, timers::select_timeout};
+use super::{Action, ExitReason, Holder, timers::select_timeout};
 use crate::{
     id::{Epoch, TunnelId},
     route::Placement,
@@ -61,7 +61,7 @@ impl<T> Holder<T> {
 
     /// Ends or extends the redirects whose period `is_over`, and ends the needless extensions.
     pub(super) fn end_redirects(&mut self, is_over: impl Fn(&OldPlacement) -> bool) {
-        let is_released = matches!(self.phase, Phase::Released { .. });
+        let is_released = self.is_released();
         self.old_placements.retain_mut(|old| {
             // After its tunnel timeout, a gateway has no clients left at the new holder.
             let extension = (old.awaited_tunnels.iter())

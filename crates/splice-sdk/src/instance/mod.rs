@@ -143,7 +143,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Reports that the descriptor which the service registered as `key` is ready.
     pub fn handle_service_io(&mut self, key: u32) {
-        if self.tasks.is_some() {
+        if self.tasks.is_some() && !self.is_released() {
             self.service.handle_io(&mut self.context, key);
         }
     }
@@ -195,7 +195,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
         self.advance_replication(driver);
         self.run_deferred_steps(driver);
-        if self.tasks.is_some() {
+        if self.tasks.is_some() && !self.is_released() {
             self.service.handle_turn_end(&mut self.context);
         }
         self.write_links();
@@ -230,6 +230,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether the service takes client events and timers now.
     pub fn is_delivering(&self) -> bool {
         self.context.is_active() && !self.is_paused() && self.tasks.is_some()
+    }
+
+    /// Returns whether a move has released the service, so that `handle_stop` is its only hook left.
+    pub fn is_released(&self) -> bool {
+        self.context.holder.is_released()
     }
 
     /// Returns whether the service must get no events although the holder still runs.

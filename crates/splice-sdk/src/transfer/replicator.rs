@@ -456,7 +456,7 @@ impl Replicator {
     fn release_service(service: &mut impl Service, context: &mut Context) {
         context.move_holds.is_pause_waiting = false;
         Self::resume_service(service, context);
-        if mem::take(&mut context.replica_copier).is_some() {
+        if mem::take(&mut context.replica_copier).is_some() && !context.holder.is_released() {
             service.handle_replication(context, false);
         }
     }

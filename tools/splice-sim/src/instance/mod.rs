@@ -125,6 +125,8 @@ impl Instance {
             self.has_exited = true;
             return self.core.shut_down(reason, || false);
         }
+        self.core.service.is_released = self.core.is_released();
+        self.core.handle_service_io(0);
         let launch = &self.launch;
         self.core
             .run_task(|service, context| service.run_connections(launch, context, environment));

@@ -36,6 +36,8 @@ pub(super) struct RandomService {
     pub is_awaiting_timer: bool,
     /// True from activation or abort until the freeze, according to the checked calls.
     pub is_active: bool,
+    /// A move has released the service, so a change of its `Context` would panic.
+    pub is_released: bool,
     /// The SDK contains a handler's panic, so handlers only record what the checker must see.
     calls: Vec<Call>,
 }
@@ -63,6 +65,7 @@ enum Call {
     Replication,
     Abort,
     MoveHook,
+    HookAfterRelease,
     Client(Option<Endpoint>, ClientEvent),
 }
 
@@ -122,6 +125,7 @@ impl RandomService {
                 Call::Checkpoint => {
                     assert!(!self.is_active, "P9: a checkpoint without poll_freeze")
                 }
+                Call::HookAfterRelease => panic!("P9: a hook ran after the release"),
                 Call::Abort => self.is_active = true,
                 Call::MoveHook => {
                     assert!(!self.is_quiescing, "P9: a move began or ended inside a checkpoint")
@@ -171,6 +175,10 @@ impl RandomService {
         for (&id, endpoint) in &mut self.endpoints {
             endpoint.run_random_action(id, context, environment);
         }
+    }
+
+    fn check_unreleased(&mut self) {
+        self.calls.extend(self.is_released.then_some(Call::HookAfterRelease));
     }
 
     fn record_event(&mut self, id: u64, event: ClientEvent) {
@@ -288,6 +296,7 @@ impl Service for RandomService {
     }
 
     fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
+        self.check_unreleased();
         self.has_replica = is_on;
         self.calls.push(Call::Replication);
     }
@@ -334,7 +343,12 @@ impl Service for RandomService {
         self.unmarked_ids.push(stream.0);
     }
 
+    fn handle_io(&mut self, _: &mut Context, _: u32) {
+        self.check_unreleased();
+    }
+
     fn handle_turn_end(&mut self, context: &mut Context) {
+        self.check_unreleased();
         self.unmarked_ids.drain(..).for_each(|id| context.mark_dirty(id));
     }
 
