@@ -38,6 +38,9 @@ pub(crate) struct Replica {
     answer_time: Instant,
     /// When the first probe is due. `None` from then until the holder answers.
     idle_probe_time: Option<Instant>,
+    /// When an unanswered probe is repeated. With a long timeout the detector's next one is so late
+    /// that two short outages would count as one silence.
+    repeated_probe_time: Option<Instant>,
     detector: FailureDetector,
     next_request_time: Option<Instant>,
 }
@@ -74,6 +77,7 @@ impl Replica {
             store: CheckpointStore::default(),
             answer_time: now,
             idle_probe_time: None,
+            repeated_probe_time: None,
             detector: FailureDetector::new(now),
             next_request_time: None,
         }
@@ -114,7 +118,8 @@ impl Replica {
     pub(crate) fn next_deadline(&self, now: Instant) -> Option<Instant> {
         self.store.has_checkpoint().then_some(())?;
         let deadline = self.detector.next_deadline(self.get_timeout(now));
-        Some(self.idle_probe_time.map_or(deadline, |time| time.min(deadline)))
+        let probe_time = self.idle_probe_time.or(self.repeated_probe_time);
+        Some(probe_time.map_or(deadline, |time| time.min(deadline)))
     }
 
     /// Reads `channel` once, and answers. After an error other than that of the connection, the
@@ -163,8 +168,7 @@ impl Replica {
             self.store.own_delay.record_delay(self.detector.delay(), now);
             self.restart_timeout(answer_time);
         }
-        let is_idle = self.idle_probe_time.take_if(|time| *time <= now).is_some();
-        if self.detector.poll_probe(now, self.get_timeout(now)) || is_idle {
+        if self.poll_probe(now) {
             driver.send_probe();
         }
         let is_due = self.detector.is_expired() && self.next_request_time <= Some(now);
@@ -194,8 +198,20 @@ impl Replica {
         self.store.take_records(epoch, now)
     }
 
+    /// Returns whether to send a probe now.
+    fn poll_probe(&mut self, now: Instant) -> bool {
+        let is_idle = self.idle_probe_time.take_if(|time| *time <= now).is_some();
+        let is_repeated = self.repeated_probe_time.is_some_and(|time| time <= now);
+        let is_due = self.detector.poll_probe(now, self.get_timeout(now)) || is_idle || is_repeated;
+        if is_due {
+            self.repeated_probe_time = Some(now + IDLE_PROBE_DELAY);
+        }
+        is_due
+    }
+
     fn restart_timeout(&mut self, input_time: Instant) {
         self.idle_probe_time = Some(input_time + IDLE_PROBE_DELAY);
+        self.repeated_probe_time = None;
         self.detector = FailureDetector::new(input_time + PROMOTION_MARGIN);
         self.next_request_time = None;
     }
@@ -300,4 +316,20 @@ impl CheckpointStore {
         }
         Ok(())
     }
+}
+
+#[test]
+fn unanswered_probe_is_repeated_throughout_the_longest_timeout() {
+    let start_time = Instant::now();
+    let (mut replica, mut probe_time) = (Replica::new(start_time), start_time);
+    replica.store.sequence = Some(0);
+    replica.store.holder_delay.record_delay(Duration::from_secs(1), start_time);
+    replica.restart_timeout(start_time);
+    while !replica.detector.is_expired() {
+        let now = replica.next_deadline(probe_time).unwrap();
+        assert!(now - probe_time <= IDLE_PROBE_DELAY, "no probe for {:?}", now - probe_time);
+        assert!(replica.poll_probe(now));
+        probe_time = now;
+    }
+    assert!(probe_time - start_time > Duration::from_secs(1));
 }
