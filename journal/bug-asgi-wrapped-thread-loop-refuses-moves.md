@@ -8,6 +8,6 @@
 
 **Fix:** From the drain on, the calls of those children are deferred too. The timeout of `wait_for` is suspended meanwhile, so that an aborted move raises no `TimeoutError`.
 
-**Cost:** Such a loop rests from the drain on. Calls that a comprehension creates still refuse the move by the task's name, unless the loop also sleeps.
+**Cost:** Such a loop rests from the drain on.
 
 **Test:** `test_periodic_work_moves_between_its_iterations` and `test_timeout_of_a_deferred_thread_call_is_suspended_until_the_abort` in `tests/test_asgi_tasks.py`.

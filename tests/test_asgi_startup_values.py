@@ -72,6 +72,9 @@ GRID, OWNERS = {(0, 1): Tile("x")}, {Tile("y"): ["ann"]}
 PROCESS_ID = os.getpid()
 HEADERS, options = {"http": {}}, types.SimpleNamespace()
 HEADERS["http"]["key"] = signer.copy = options.key = app.state.key = KEY
+def set_key(target):
+    target.second_key = KEY
+set_key(options), set_key(signer), set_key(ROOMS[0]), set_key(app.state)
 logging.basicConfig(format=f"{KEY} %(message)s")
 logger = logging.LoggerAdapter(logging.getLogger(KEY), {"key": KEY})
 DELAY_S = random.uniform(0, 0.01)
@@ -199,6 +202,9 @@ def test_value_that_cannot_move_refuses_the_move(
         "os.environ['SIGNING_KEY'] = KEY",
         "os.environ.update(AUTHORIZATION='Bearer ' + KEY)",
         "app.debug = KEY",
+        "def set_key(target, key): target.debug = key\nset_key(app, KEY)",
+        "def get_router(): return app.router\nget_router().api_key = KEY",
+        "class Api:\n def __init__(self): self.api = Starlette(); self.api.debug = KEY\nit = Api()",
         "clients = [Starlette()]; clients[0].router.api_key = KEY",
         "def set_key(): it = logging.getLogger(); it.api_key = KEY\nset_key()",
     ],

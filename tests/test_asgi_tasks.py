@@ -358,6 +358,12 @@ async def repeat_under_gather() -> None:
         STEP_EVENTS.append("step")
 
 
+async def repeat_in_comprehension() -> None:
+    while True:
+        await asyncio.gather(*[asyncio.to_thread(it) for it in (run_step, time.time)])
+        STEP_EVENTS.append("step")
+
+
 async def repeat_in_anyio_thread() -> None:
     while True:
         await anyio.to_thread.run_sync(run_step)
@@ -392,6 +398,7 @@ async def wait_for_step(websocket: WebSocket) -> None:
         repeat_under_shield,
         repeat_under_timeout,
         repeat_under_gather,
+        repeat_in_comprehension,
     ],
 )
 def test_periodic_work_moves_between_its_iterations(run_loop: Any) -> None:

@@ -259,16 +259,24 @@ def starts_iteration(code: CodeType, offset: int) -> bool:
     earlier = graph.instructions[head:position]
     if any(it.opname in ("YIELD_VALUE", *STATE_OPNAMES) for it in earlier):
         return False
+    # Before Python 3.12, a comprehension has a code object of its own.
+    comprehensions = [it.argval for it in earlier if is_comprehension(it.argval)]
+    earlier += (it for nested in comprehensions for it in build_graph(nested).instructions)
     call_count = sum(it.opname in CALL_OPNAMES for it in earlier)
     names = [it.argval for it in earlier if it.opcode in dis.hasname]
     call_count -= sum(it in PURE_NAMES for it in names)
     if not WRAPPER_NAMES.isdisjoint(names) and not THREAD_CALL_NAMES.isdisjoint(names):
-        if any(it.opname == "GET_ITER" for it in earlier):
-            return False  # A comprehension may have effects in a code object of its own.
+        call_count -= len(comprehensions) + names.count("range")
         call_count -= sum(it in WRAPPER_NAMES | THREAD_CALL_NAMES for it in names) - 1
     variables = (graph.list_variables(it, LOAD_PREFIXES) for it in range(head, position))
-    changing_names = analyze_await(code, offset).loop_stored_names
+    # From Python 3.12, a comprehension's own variables are those of its function.
+    own_names = {it.argval for it in earlier if it.opname == "LOAD_FAST_AND_CLEAR"}
+    changing_names = analyze_await(code, offset).loop_stored_names - own_names
     return call_count <= 1 and all(map(changing_names.isdisjoint, variables))
+
+
+def is_comprehension(constant: object) -> bool:
+    return isinstance(constant, CodeType) and constant.co_name in ("<listcomp>", "<genexpr>")
 
 
 @functools.cache

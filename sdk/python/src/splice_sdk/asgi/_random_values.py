@@ -57,7 +57,10 @@ class RandomValues:
         origins = dict(self._list_origins(randomness))
         escaped_origins = set(randomness.escaped_origins)
         for target, stored_origins in randomness.stored_origins.items():
-            if any(is_in_library for _, is_in_library in self._resolve_target(target)):
+            if any(
+                is_in_library
+                for _, is_in_library in self._resolve_target(target, dict(randomness.sources))
+            ):
                 escaped_origins |= stored_origins
         large_keys, remaining_cost = set(), MAX_MOVED_COST
         for key in sorted(origins, key=get_cost):
@@ -116,17 +119,25 @@ class RandomValues:
             if origins and value is not None and id(value) not in skipped_ids:
                 yield key, origins
 
-    def _resolve_target(self, node: ast.AST) -> list[tuple[Any, bool]]:
-        """Return each value that `node` may have, and whether a library's object holds it."""
-        if isinstance(node, ast.Name):
-            variables = self._anchors.initial_values.items()
-            return [(it, False) for (_, name), it in variables if name == node.id]
-        if not isinstance(node, ast.Attribute | ast.Subscript):
-            return []
+    def _resolve_target(
+        self, node: ast.AST, sources: dict[ast.AST, set[ast.AST]]
+    ) -> list[tuple[Any, bool]]:
+        """Return each value that `node` may have, and whether a library's object holds it.
+
+        It removes the entries of `sources` that it follows.
+        """
+        expressions = sources.pop(node, ())
+        if values := [it for source in expressions for it in self._resolve_target(source, sources)]:
+            return values
+        is_member = isinstance(node, ast.Attribute | ast.Subscript)
+        parents = self._resolve_target(vars(node)["value"], sources) if is_member else []
+        if not parents:
+            variables, identifier = self._anchors.initial_values.items(), get_identifier(node)
+            return [(it, False) for (_, name), it in variables if name == identifier]
         holder_ids = set(map(id, self._namespaces.holders.values()))
         root_ids = set(map(id, self._anchors.roots.values()))
         results: list[tuple[Any, bool]] = []
-        for parent, is_in_library in self._resolve_target(node.value):
+        for parent, is_in_library in parents:
             kind = get_kind(type(parent))
             if id(parent) in holder_ids:
                 is_in_library = get_identifier(node) in list_framework_attributes(type(parent))

@@ -54,6 +54,9 @@ class Randomness:
         self.generated_names: set[str] = set()
         # By the attribute or container that is assigned them.
         self.stored_origins: defaultdict[ast.AST, Origins] = defaultdict(set)
+        # By a use of a local variable, or a call: the expressions that may give its value.
+        self.sources: dict[ast.AST, set[ast.AST]] = {}
+        self._sources: defaultdict[Name, set[ast.AST]] = defaultdict(set)
         self._fixed_names = set(fixed_names)
         # The local variables that are assigned the result of a library's call.
         self._library_results: set[Name] = set()
@@ -103,6 +106,7 @@ class Randomness:
     def _assign_origins(self, target: ast.AST, origins: Origins) -> None:
         if origins and isinstance(target, ast.Attribute | ast.Subscript):
             self.stored_origins[target] |= origins
+            self._evaluate_node(target.value)
             if self._is_in_library_result(target):
                 self.escaped_origins |= origins
         match target:
@@ -135,6 +139,7 @@ class Randomness:
             return set[ast.AST]().union(*map(self._assign_value, target.elts, value.elts))
         if (name := self._resolve_name(target))[0] and self._is_library_result(value):
             self._library_results.add(name)
+        self._sources[name].add(value)
         origins = self._evaluate_node(value)
         variables = (it for it in ast.walk(value) if isinstance(it, ast.Name | ast.Attribute))
         if origins and not any(self._origins[self._resolve_name(it)] for it in variables):
@@ -149,7 +154,9 @@ class Randomness:
         """Return the origins of an expression's value, and record the flows within `node`."""
         match node:
             case ast.Name():
-                return set(self._origins[self._resolve_name(node)])
+                if (key := self._resolve_name(node))[0]:
+                    self.sources[node] = self._sources[key]
+                return set(self._origins[key])
             case ast.Attribute(value=value):
                 origins = self._evaluate_node(value) - {OBJECT_ORIGIN}
                 return origins | self._origins[None, node.attr]
@@ -168,6 +175,7 @@ class Randomness:
                 self._assign_origins(node.target, self._evaluate_node(node.iter))
                 return self._evaluate_nodes(ast.iter_child_nodes(node))
             case ast.Return(value=value):
+                self._sources[self._function, "return"].update(filter(None, [value]))
                 self._origins[self._function, "return"] |= self._evaluate_nodes([value])
             case ast.withitem(context_expr=value) | ast.Yield(value=value):
                 self.escaped_origins |= self._evaluate_nodes([value])
@@ -215,6 +223,7 @@ class Randomness:
         origins: Origins = set()
         for function in self._functions.get(name, ()):
             self._call_function(function, call)
+            self.sources[call] = self._sources[function, "return"]
             origins |= self._origins[function, "return"]
         for definition in self._classes.get(name, ()):
             methods = [it for it in definition.body if isinstance(it, Function)]
@@ -239,8 +248,10 @@ class Randomness:
     def _pass_arguments(self, call: ast.Call, function: Function | None, names: list[str]) -> None:
         for index, argument in enumerate(call.args):
             name = names[index] if index < len(names) else ""
+            self._sources[function, name].add(argument)
             self._origins[function, name] |= self._evaluate_node(argument)
         for keyword in call.keywords:
+            self._sources[function, keyword.arg or ""].add(keyword.value)
             self._origins[function, keyword.arg or ""] |= self._evaluate_node(keyword.value)
 
 
