@@ -354,6 +354,7 @@ mod tests {
             ("main.js", "import b, { // it's a\n a } from './lib/a.js'", "lib/a.js"),
             ("main.js", "export*from'./lib/a.js'", "lib/a.js"),
             ("main.js", "f(' /*', `${a}/*`, `http://a`); import './lib/a.js' /**/", "lib/a.js"),
+            ("main.js", "f(`\nDisallow: /*.json`); require('./lib/a.js') /**/", "lib/a.js"),
             ("main.ts", "import { b } from './lib/typed.js'", "lib/typed.ts"),
         ] {
             let directory = tempfile::tempdir().unwrap();

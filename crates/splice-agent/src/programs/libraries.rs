@@ -39,10 +39,10 @@ static PYTHON_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
     ))
     .expect("the pattern is valid")
 });
-/// A comment must follow a delimiter, which a URL or a glob in a template literal does not.
+/// A comment must follow a delimiter, which a URL or a glob in a nested template does not.
 static NODE_STRING_OR_COMMENT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(concat!(
-        r#""(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'"#,
+        r#""(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'|`(?:[^`\\]|\\(?s:.))*`"#,
         r"|(?:^|[\s\u{feff}(),;{])(?://.*|/\*(?s:.*?)\*/)+"
     ))
     .expect("the pattern is valid")
@@ -198,7 +198,7 @@ fn list_matched_modules(pattern: &Regex, source: &str) -> Vec<Import> {
 fn list_node_imports(source: &str) -> Vec<Import> {
     let (mut code, mut copied_len) = (String::with_capacity(source.len()), 0);
     for found in NODE_STRING_OR_COMMENT.find_iter(source) {
-        if !found.as_str().starts_with(['"', '\'']) {
+        if !found.as_str().starts_with(['"', '\'', '`']) {
             let delimiter_len = found.as_str().find('/').unwrap_or_default();
             code.extend([&source[copied_len..found.start() + delimiter_len], " "]);
             copied_len = found.end();
