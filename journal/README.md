@@ -172,6 +172,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [An ASGI response with a relayed `Transfer-Encoding: chunked` header became status 500](bug-asgi-chunked-header.md)
 - [An object of an unchanged module table became a copy if a connection's state held it](bug-asgi-connection-state-forks-object.md)
 - [An ASGI move silently reset what an endpoint had changed outside `websocket.state`](bug-asgi-connection-values-are-lost.md)
+- [A connection's value that could have no further effect refused every ASGI move](bug-asgi-dead-values-refuse-moves.md)
 - [An ASGI move lost delayed callbacks of built-in methods, and any task beside a `handle_activate` hook](bug-asgi-delayed-work-lost.md)
 - [A failing ASGI shutdown after a move ran the endpoints' `finally` blocks](bug-asgi-failed-shutdown-unwinds.md)
 - [A forced ASGI move reverted a variable while its clients stayed connected](bug-asgi-forced-move-hides-lost-variable.md)
@@ -180,6 +181,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The tasks of an ASGI lifespan ran outside the holder during a slow startup or shutdown](bug-asgi-lifespan-task-outside-holder.md)
 - [An ASGI move silently reset local variables that were no plain numbers or strings](bug-asgi-local-objects-are-lost.md)
 - [An ASGI move lost four kinds of local variable without a refusal](bug-asgi-local-variables-lost.md)
+- [A random instance id in a log format, or a random startup delay, refused every ASGI move](bug-asgi-logged-random-value-refuses-moves.md)
 - [A repeated ASGI long poll missed a Redis message of the pause](bug-asgi-long-poll-misses-message.md)
 - [An ASGI move restarted a `for` loop around `receive`, and refused a `receive` in a `while` condition](bug-asgi-loop-position-is-lost.md)
 - [An ASGI move overwrote a constant table that shared objects with a changed list](bug-asgi-merge-overwrites-constant.md)
@@ -189,6 +191,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [An ASGI move lost a delayed task that another task had created](bug-asgi-nested-task-lost.md)
 - [An ASGI loop under `asyncio.shield`, or of back-to-back thread calls, refused every move](bug-asgi-periodic-work-refuses-moves.md)
 - [An ASGI move lost the job of a worker that sent nothing itself](bug-asgi-queue-worker-loses-jobs.md)
+- [An ASGI move replaced a random key, but not the copy that the startup had stored in a library](bug-asgi-random-value-stored-in-library.md)
 - [An ASGI restart that waited for a lifespan task stalled a move for 10 s, and then closed its client](bug-asgi-restart-waits-for-lifespan-task.md)
 - [An ASGI rollout replaced the new revision's lazily loaded file by the old one's](bug-asgi-rollout-keeps-old-configuration.md)
 - [An ASGI rollout gave clients each other's local variables](bug-asgi-rollout-swaps-client-ids.md)
@@ -200,6 +203,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A reference to an ASGI application's `state` object became a copy in a move](bug-asgi-state-back-reference.md)
 - [The declared state of an ASGI application lost slots, private attributes and deletions](bug-asgi-state-loses-attributes.md)
 - [An ASGI endpoint that looped on `asyncio.wait` lost the message that it was handling](bug-asgi-wait-loop-loses-message.md)
+- [A loop of `wait_for(to_thread(...))` or `gather(to_thread(...), ...)` refused every ASGI move](bug-asgi-wrapped-thread-loop-refuses-moves.md)
 - [An ASGI writer task lost the messages that it had taken](bug-asgi-writer-task-loses-messages.md)
 - [A background task's change never reached the replica of a service behind the sidecar](bug-background-change-not-checkpointed.md)
 - [The benchmark excused resets that Splice must not cause](bug-benchmark-excuses-resets.md)
@@ -232,6 +236,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [An evacuation counted lost services as moved](bug-evacuation-counts-lost-service.md)
 - [A forced evacuation deployed the pending revision](bug-evacuation-deploys-pending.md)
 - [A replica that was promoted during an evacuation stayed on the evacuated host](bug-evacuation-left-promoted-replica.md)
+- [An evacuation never ended if a replica on the host belonged to a hung holder](bug-evacuation-waited-for-hung-holder.md)
 - [An update, or the move of an unreachable holder, deployed a failed build](bug-failed-build-without-rollout.md)
 - [A move that the service failed or refused in the pause ended the holder](bug-failed-freeze-kills-holder.md)
 - [A replica's failed restore destroyed a holder that was only paused](bug-failed-promotion.md)
@@ -291,6 +296,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A halted rollout left a restarting service down on the broken build](bug-halted-rollout-strands-service.md)
 - [One source's unfinished handshakes closed established HTTP connections](bug-handshake-flood-closes-http.md)
 - [A holder that was cut off from control waited for a replica that control had dropped](bug-holder-misses-replica-drop.md)
+- [A replicated source panicked if it sent from `handle_io` while its release waited for the replica](bug-hook-after-gated-release.md)
 - [A stale gateway gave a new owner's client to the old owner if `Host` differed from the TLS server name](bug-host-header-bypasses-fence.md)
 - [Concurrent HTTP/3 requests for the right service were rejected](bug-http3-heads-rejected.md)
 - [A hung service stalled another service's request for 10 s](bug-hung-service-stalls-pooled-connection.md)
@@ -331,12 +337,15 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A forced move rolled shared state back for clients that stayed connected](bug-node-forced-move-rolls-back-shared-state.md)
 - [A TypeScript handler that awaited its own stream's `handleWritable` hung for good](bug-node-handler-awaits-writable.md)
 - [A change of `socket.handshake` during a move rolled back](bug-node-handshake-rolls-back.md)
+- [A harmless `then` on a long-lived promise refuses a Node service's moves](bug-node-harmless-promise-refuses-moves.md)
 - [A move reverted functions, promises, signals, references and properties on Socket.IO's objects](bug-node-hidden-state-reverts.md)
 - [Several parts of `node:http` and `ws` differed from the stock server](bug-node-http-differs-from-stock.md)
+- [A move closed the clients whose connection listener awaited a module's `sleep`](bug-node-listener-awaits-module-timer.md)
 - [A timeout from a chained game loop was lost in a move](bug-node-loop-timeout-is-lost.md)
 - [The ws adapter discarded a message that crossed the server's Close frame](bug-node-message-crosses-close-frame.md)
 - [A Node move stopped a loop that starts after a module's delay](bug-node-module-delay-never-resolves.md)
 - [A module's fired timeout changed the moved state again](bug-node-module-timeout-repeats-its-effect.md)
+- [A module's fired timeout repeats its changes outside `state` after a move](bug-node-module-timeout-repeats-other-changes.md)
 - [A module's timeout that filled a local variable through a call did not run on the target](bug-node-module-timeout-skips-local-variable.md)
 - [An unforced move ignored the cause that `findMoveBlocker` returned](bug-node-move-ignores-blocker.md)
 - [A Node adapter's move made a frozen object writable](bug-node-move-unfreezes-objects.md)
@@ -348,6 +357,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [One message with the key `__proto__` made a Node service unmovable](bug-node-proto-key-blocks-moves.md)
 - [A move let the input of a closed QUIC connection reach a TypeScript service](bug-node-refused-session-moves.md)
 - [A removed channel returned after a move](bug-node-removed-channel-returns.md)
+- [The undo of a module's repeated timeout also undid the writes of `handleActivate`](bug-node-repeated-timeout-undoes-activation.md)
 - [A move returned a connection to its login listener or login loop](bug-node-replaced-listener-reverts.md)
 - [Changes to Fastify's request and to private fields of a request's objects were lost](bug-node-request-state-is-lost.md)
 - [A Node response hung after its first `drain`](bug-node-response-hangs-after-drain.md)
@@ -363,6 +373,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The target gave timers the deadlines of other timers](bug-node-timers-are-mismatched.md)
 - [After a move, the buffer of a typed array held the whole snapshot](bug-node-typed-array-exposes-snapshot.md)
 - [A changed variable was lost if the sample missed it](bug-node-variables-are-sampled.md)
+- [A withheld Redis consumer blocked the connection listeners that shared its client](bug-node-withheld-consumer-blocks-shared-client.md)
 - [A long poll that had taken its message lost it in a move](bug-node-woken-long-poll-loses-message.md)
 - [A move lost the answers of DNS queries, compressions and promises from a loop's body](bug-node-work-is-not-awaited.md)
 - [An instance dropped a root that it had taken from its file](bug-old-announcement-removes-root.md)
@@ -417,7 +428,11 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A QUIC client that acknowledged nothing grew a gateway without bound](bug-quic-unacknowledged-control-frames.md)
 - [A QUIC client that waited for credit for a whole message hung](bug-quic-withheld-credit.md)
 - [A viewer could read an environment value that an error of `snapshot` or `restore` quoted](bug-reason-shows-environment.md)
+- [After a gateway's crash, a redirecting source kept a lock that the service's next instance needed.](bug-redirect-blocks-next-instance.md)
 - [A source stopped redirecting while a gateway without control still had clients](bug-redirect-ends-early.md)
+- [After a gateway's crash, a service without agents lost its state at SIGTERM.](bug-redirect-leaves-no-standby.md)
+- [After a gateway's crash, an evacuated host could not be removed without force.](bug-redirect-prevents-host-removal.md)
+- [After a gateway's crash, redirecting sources delayed the signals of a host's shutdown.](bug-redirects-delay-shutdown.md)
 - [SIGHUP installed an expired certificate](bug-reload-installs-expired-certificate.md)
 - [The removal of a control node missed a key that it had got by a reload](bug-reloaded-control-key.md)
 - [A repeated join lost the launch that it had committed](bug-repeated-join.md)
@@ -487,7 +502,9 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Four suspected losses and hangs did not reproduce, or are stated limits](bug-suspected-losses.md)
 - [TCP clients with ordinary traffic stayed stalled after their holder's pause](bug-tcp-stall-after-pause.md)
 - [An update of labels took a match out of its template](bug-template-label-removed.md)
+- [A template literal hid a Node import, so the policy deployed a replaced module](bug-template-literal-hides-import.md)
 - [A template gave a match another service's port](bug-template-port-in-use.md)
+- [A replica took two short outages for one long silence, and deposed a healthy holder](bug-two-outages-counted-as-one-silence.md)
 - [`rollout undo` skipped a program that an evacuation or a restart had deployed](bug-undo-after-evacuation.md)
 - [After a restore, `rollout undo` reverted an older deployment of another service](bug-undo-after-restore.md)
 - [After one move during a rollout, `rollout undo` left the rollout running](bug-undo-after-single-move.md)
