@@ -25,6 +25,34 @@ signal.sigwait([signal.SIGTERM])
 time.sleep(1.5)
 pathlib.Path(sys.argv[1]).touch()
 """
+SLOW_CLOSE_SERVICE = """
+import asyncio, pathlib, sys
+from splice_sdk import Service, run
+class Match(Service):
+    result = ""
+    def snapshot(self): return b""
+    def restore(self, snapshot): pass
+    def handle_data(self, stream, data): self.context.finish_service()
+    async def handle_close(self, stream, reason):
+        await asyncio.sleep(1.5)
+        self.result = "closed"
+    def handle_stop(self, reason): pathlib.Path(sys.argv[1]).write_text(f"{self.result} {reason}")
+run(Match)
+"""
+
+
+def test_finish_gives_handlers_their_time_before_the_stop_timeout(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    result_file = tmp_path / "result"
+    result_file.touch()
+    command = wrap_in_sidecar([sys.executable, "-c", SLOW_CLOSE_SERVICE, str(result_file)])
+    port = cluster.create_service("slow-close", "tcp", command=command)["tcp"]
+    with socket.create_connection((cluster.gateways[0].public_ip, port), TIMEOUT_S) as client:
+        client.sendall(b"end")
+        assert client.recv(1) == b""
+    wait_until(result_file.read_text, "handle_stop")
+    assert result_file.read_text() == "closed finished"
 
 
 def test_sigterm_to_the_process_group_moves_a_sidecar_service(cluster: Cluster) -> None:

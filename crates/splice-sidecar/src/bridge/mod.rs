@@ -42,6 +42,8 @@ use self::{
 };
 use crate::child::{Child, ChildArguments, EXIT_KEY};
 
+/// How long the libraries wait for running work before the stop hook of a finish or termination.
+const STOP_WORK_TIMEOUT: Duration = Duration::from_secs(2);
 const CHANNEL_KEY: u32 = 0;
 /// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
@@ -379,7 +381,9 @@ impl Service for Bridge {
         self.push_json_event(Event::Stop, 0, &payload);
         let _ = self.channel.write_output();
         // No takeover waits for a finished service, so it gets the longer timeout.
-        self.child.finish_stop(if self.is_finished { StopReason::Terminated } else { reason });
+        let reason = if self.is_finished { StopReason::Terminated } else { reason };
+        let has_work = reason == StopReason::Terminated;
+        self.child.finish_stop(reason, if has_work { STOP_WORK_TIMEOUT } else { Duration::ZERO });
     }
 
     fn handle_request(

@@ -174,14 +174,16 @@ impl Child {
 
     /// Gives a child that was asked to exit the time to do so. Unless the service has moved, this
     /// blocks until the child is gone, because the instance then reports that no service code runs.
-    pub fn finish_stop(&mut self, reason: StopReason) {
+    /// `work_timeout` precedes that time.
+    pub fn finish_stop(&mut self, reason: StopReason, work_timeout: Duration) {
         let ChildArguments { stop_timeout_ms, retire_timeout_ms, .. } = self.arguments;
         let timeout_ms = match reason {
             StopReason::Moved => retire_timeout_ms.unwrap_or(DEFAULT_EXIT_TIMEOUT_MS),
             StopReason::Retired => stop_timeout_ms.unwrap_or(DEFAULT_FENCED_EXIT_TIMEOUT_MS),
             _ => stop_timeout_ms.unwrap_or(DEFAULT_EXIT_TIMEOUT_MS),
         };
-        self.exit_request = Some((Instant::now(), Duration::from_millis(timeout_ms)));
+        self.exit_request =
+            Some((Instant::now(), work_timeout + Duration::from_millis(timeout_ms)));
         if reason != StopReason::Moved {
             self.kill_after_timeout();
         }

@@ -10,6 +10,7 @@ use std::{
     io,
     net::{SocketAddr, TcpListener},
     os::fd::AsFd,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -137,7 +138,7 @@ impl Service for Forwarder {
     fn handle_stop(&mut self, reason: StopReason) {
         self.relays.clear();
         self.child.terminate_group();
-        self.child.finish_stop(reason);
+        self.child.finish_stop(reason, Duration::ZERO);
     }
 
     fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
