@@ -6,8 +6,8 @@
 
 **Cause:** The structured clone algorithm omits an object's integrity level.
 
-**Fix:** The serializer lists the frozen, sealed and non-extensible objects, and the target restricts them again. A part's objects wait for the snapshot, which may still replace their references. A target of 0.3.0 ignores the list.
+**Failed attempt:** The serializer listed the frozen, sealed and non-extensible objects, and the target restricted them again. An independent tester of that change, a model, found that a `restore` hook that edits its argument then throws: every move aborted, and SIGTERM lost the service. That is worse, so the change is undone. A fix must freeze after the hooks, and also cover `state` itself.
 
-**Cost:** A `restore` hook that edits its argument in place throws if that was frozen on the source.
+**Status:** Open.
 
-**Tests:** the two about frozen objects in `sdk/typescript/test/moved-values.test.ts`.
+**Tests:** `tests/known_bugs/scripts/node_move_unfreezes_objects.py` shows it. "a restore hook may edit a value that the source had frozen" in `sdk/typescript/test/moved-values.test.ts` guards against the attempt.

@@ -44,19 +44,9 @@ test("prototypes and hidden fields move, also beside a deeply nested value", () 
   }
 });
 
-test("frozen, sealed and non-extensible objects stay so, also beside a deeply nested value", () => {
-  const getIntegrity = (it: object) =>
-    [Object.isFrozen, Object.isSealed, Object.isExtensible].map((predicate) => predicate(it));
-  for (const depth of [1, 10_000]) {
-    const restrictions = [Object.freeze, Object.seal, Object.preventExtensions, Object];
-    const objects = restrictions.flatMap((restrict: (it: object) => object) =>
-      [{ a: 1 }, Object.assign(Object.create(null), { a: 1 }), new Map(), new Date()].map(restrict),
-    );
-    objects.push(Object.freeze([1]));
-    const copy = copyValue({ objects, nested: JSON.parse("[".repeat(depth) + "]".repeat(depth)) });
-    assert.deepEqual(copy.objects, objects);
-    assert.deepEqual(copy.objects.map(getIntegrity), objects.map(getIntegrity));
-  }
+test("a restore hook may edit a value that the source had frozen", () => {
+  const copy = Object.assign(copyValue(Object.freeze({ x: 1 })), { version: 2 });
+  assert.deepEqual(copy, { x: 1, version: 2 });
 });
 
 function buildCase(statements: string, queries: string[], refusal?: RegExp): ProgramCase {
@@ -100,17 +90,6 @@ testPrograms(WS_PRELUDE, {
       'rooms.get("a").host === rooms.get("b").host',
       'rooms.get("a").settings === state.settings',
       'rooms.get("b").role === ROLES.muted',
-    ],
-  ),
-  "a frozen object stays frozen, and keeps its references": buildCase(
-    `state.rules = Object.freeze({ game: state, role: ROLES.muted });
-    socket.limits = Object.freeze([1]);
-    addRoom("a", Object.freeze({ settings: state.settings, rules: state.rules }));`,
-    [
-      "Object.isFrozen(state.rules) && Object.isFrozen(socket.limits)",
-      'Object.isFrozen(rooms.get("a"))',
-      "state.rules.game === state && state.rules.role === ROLES.muted",
-      'rooms.get("a").settings === state.settings && rooms.get("a").rules === state.rules',
     ],
   ),
   "a getter refuses moves": buildCase(

@@ -18,8 +18,6 @@ export class PartAliases {
   #locations = new Map<object, Location[]>();
   /** On a source, the objects that more than one part has had. */
   #sharedObjects = new Set<object>();
-  /** On a target, by key. A frozen object's references could not be replaced. */
-  #freezeCallbacks = new Map<number, () => void>();
 
   recordSourcePart(key: number, part: object = []): void {
     const containers = listContainers(part);
@@ -51,10 +49,6 @@ export class PartAliases {
     this.#containers.set(key, containers);
   }
 
-  deferFreeze(key: number, freezeObjects: () => void): void {
-    this.#freezeCallbacks.set(key, freezeObjects);
-  }
-
   /** Merges the copies in parts, and adds those in the snapshot to `replacements`. */
   mergeAliases(aliases: Alias[], replacements: Map<unknown, object>): void {
     const keys = new Set<number>();
@@ -74,7 +68,6 @@ export class PartAliases {
       containers.filter((it) => !isInitialObject(it)),
       replacements,
     );
-    for (const freezeObjects of this.#freezeCallbacks.values()) freezeObjects();
   }
 
   #getObject([key, index]: Location): object | undefined {

@@ -68,10 +68,8 @@ export class Parts<Value = unknown> {
   /** @internal */
   restorePart(key: number, part: Buffer | undefined): unknown {
     const [name, value] = part
-      ? deserializeValue<[string, Value]>(
-          part,
-          (copy, replacements) => this.aliases.recordTargetPart(key, copy, replacements),
-          (freezeObjects) => this.aliases.deferFreeze(key, freezeObjects),
+      ? deserializeValue<[string, Value]>(part, (copy, replacements) =>
+          this.aliases.recordTargetPart(key, copy, replacements),
         )
       : [this.#restoredNames.get(key)];
     if (name === undefined) return;

@@ -32,8 +32,6 @@ const SHARED_VIEW_FLAG = 64;
 interface Details extends Partial<Pick<ValueGraph, "prototypes" | "hiddenFields">> {
   /** The objects that a module has created at its start. */
   constants?: [object, id: number][];
-  /** The objects that are not extensible, each with the function of `Object` that makes it so. */
-  integrityLevels?: [object, level: "freeze" | "seal" | "preventExtensions"][];
 }
 
 /** A container whose child containers are replaced by `[index]`, an index among the nodes. */
@@ -51,16 +49,11 @@ export function warmUpSerialization(): void {
 export function serializeValue(value: unknown, options?: GraphOptions): Buffer {
   const { objects, depth, buffers, prototypes, hiddenFields } = checkValue(value, options);
   const constants: Details["constants"] = [];
-  const integrityLevels: Details["integrityLevels"] = [];
   for (const object of objects) {
-    if (!Object.isExtensible(object) && !ArrayBuffer.isView(object)) {
-      const level = Object.isSealed(object) ? "seal" : "preventExtensions";
-      integrityLevels.push([object, Object.isFrozen(object) ? "freeze" : level]);
-    }
     const id = getConstantId(object);
     if (id !== undefined) constants.push([object, id]);
   }
-  const details: Details = { prototypes, hiddenFields, constants, integrityLevels };
+  const details: Details = { prototypes, hiddenFields, constants };
   const serializer = new ViewSerializer(listSharedBuffers(buffers));
   const isFlat = depth > MAX_DIRECT_DEPTH;
   if (isFlat) serializer.writeRawBytes(Buffer.of(FLAT_TAG));
@@ -70,17 +63,12 @@ export function serializeValue(value: unknown, options?: GraphOptions): Buffer {
   return serializer.releaseBuffer();
 }
 
-/**
- * `addReplacements` may name objects of this process that take the place of copies in the value.
- * `scheduleFreeze` may defer the freezing of objects, until their references have been replaced.
- */
+/** `addReplacements` may name objects of this process that take the place of copies in the value. */
 export function deserializeValue<T>(
   bytes: Buffer,
   addReplacements?: (value: T, replacements: Map<unknown, object>) => void,
-  scheduleFreeze = (freezeObjects: () => void) => freezeObjects(),
 ): T {
-  const [value, details] = readValues<T>(bytes);
-  const { prototypes = [], hiddenFields = [], constants = [], integrityLevels = [] } = details;
+  const [value, { prototypes = [], hiddenFields = [], constants = [] }] = readValues<T>(bytes);
   for (const [object, prototype] of prototypes) Object.setPrototypeOf(object, prototype);
   const replacements = new Map<unknown, object>();
   for (const [copy, id] of constants) {
@@ -94,10 +82,6 @@ export function deserializeValue<T>(
     const key = typeof name === "string" ? name : findSymbol(name[0]);
     if (key !== undefined) defineField(object, key, child, isEnumerable);
   }
-  scheduleFreeze(() => {
-    for (const [object, level] of integrityLevels)
-      if (!replacements.has(object)) (Object[level] as (object: object) => unknown)(object);
-  });
   return value;
 }
 
