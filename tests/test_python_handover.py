@@ -297,3 +297,39 @@ def test_withheld_timer_does_not_fire_after_its_cancellation_or_replacement(
 
     run_scenario(Timed, force_move)
     assert fired_keys == [3]
+
+
+def test_no_client_event_follows_the_freeze_hook_of_a_forced_drain() -> None:
+    class Waiting(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await ticks[stream].wait()
+
+        def handle_freeze(self) -> None:
+            ticks[2].set()
+
+        def handle_close(self, stream: int, reason: object) -> None:
+            closed_ids.append(stream)
+
+        def handle_connection_close(self, connection: int, reason: object) -> None:
+            closed_ids.append(connection)
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+        await start_forced_drain(instance, 1000)
+        await asyncio.sleep(0.05)
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        ticks[1].set()
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        events = [(Event.CLOSE, 3), (Event.CONNECTION_OPEN, 4), (Event.CONNECTION_CLOSE, 4)]
+        for event, frame_id in events:
+            await instance.send_event(event, frame_id, b"{}")
+        payload = (await instance.request_answer(Event.FREEZE, {})).payload
+        assert closed_ids == []
+        assert [frame[:2] for frame in decode_frames(payload[:-8])] == events
+        await instance.send_event(Event.RESUME)
+        await instance.wait_until_idle()
+
+    ticks = {1: asyncio.Event(), 2: asyncio.Event()}
+    closed_ids: list[int] = []
+    run_scenario(Waiting, force_move)
+    assert closed_ids == [3, 4]

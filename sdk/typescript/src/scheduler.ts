@@ -34,6 +34,13 @@ const INPUT_EVENTS = [
 ];
 /** What `withholdEvents` queues besides requests and timers. The other events may end running work. */
 const WITHHELD_EVENTS = [...INPUT_EVENTS, Event.Open];
+/** What may end running work until `handleFreeze`, after which no client event may run. */
+const NOTIFICATION_EVENTS = [
+  ...CLOSE_EVENTS,
+  ...ANSWER_EVENTS,
+  Event.ConnectionOpen,
+  Event.StreamOpened,
+];
 
 export type Handlers = Record<number, (id: number, payload: Buffer) => unknown>;
 
@@ -127,6 +134,11 @@ export class Scheduler {
     this.suspendQueues();
   }
 
+  /** Adds the remaining client events to those of `withholdEvents`. */
+  withholdNotifications(): void {
+    this.#withheldEvents = this.#withheldEvents?.concat(NOTIFICATION_EVENTS);
+  }
+
   resumeRequests(): void {
     this.#withheldEvents = undefined;
     for (const resume of this.#requestCallbacks ?? []) resume();
@@ -174,7 +186,9 @@ export class Scheduler {
   /** Handles the queued answers beside a handler that may await them, once that is old enough. */
   #resolveDeadlock(key: number, queue: EventQueue): void {
     queue.deadlockTimer = undefined;
-    const answers = [...queue.events].filter(({ type }) => ANSWER_EVENTS.includes(type));
+    const answers = [...queue.events].filter(
+      ({ type }) => ANSWER_EVENTS.includes(type) && !this.#isWithheldNotification(type),
+    );
     if (answers.length === 0 || this.state.phase === "stopped") return;
     const now = performance.now();
     const delayMs = (queue.handlerStartTime ?? now) + DEADLOCK_TIMEOUT_MS - now;
@@ -192,6 +206,10 @@ export class Scheduler {
       );
       void handler.then(hold.release);
     }
+  }
+
+  #isWithheldNotification(type: Event): boolean {
+    return NOTIFICATION_EVENTS.includes(type) && !!this.#withheldEvents?.includes(type);
   }
 
   #isDiscarded(id: number, type: Event): boolean {
@@ -236,7 +254,10 @@ export class Scheduler {
       const resumedHandler = this.state.requestHandlers.get(key)?.resumption;
       if (resumedHandler) await waitForHandler(resumedHandler);
       // The target would not know to discard the input of a closed stream.
-      while (this.#resumeCallbacks && !this.state.closedInput.isClosed(key)) {
+      while (
+        this.#resumeCallbacks &&
+        (!this.state.closedInput.isClosed(key) || this.#isWithheldNotification(event.type))
+      ) {
         hold.release();
         await this.#waitForResumption();
         hold = acquireHold();

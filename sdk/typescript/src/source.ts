@@ -166,7 +166,10 @@ export class Source {
     const timeoutMs = this.service.handleFreeze ? FREEZE_HOOK_DELAY_MS : BLOCKING_AGE_MS;
     await waitForEventWork(performance.now(), timeoutMs);
     this.scheduler.withholdEvents({ includesTimers: true });
-    if (holds.hasYoungEventWork()) await this.#callFreezeHook();
+    if (this.service.handleFreeze && holds.hasYoungEventWork()) {
+      this.scheduler.withholdNotifications();
+      await this.#callFreezeHook();
+    }
     await waitForEventWork(Infinity, BLOCKING_AGE_MS);
   }
 

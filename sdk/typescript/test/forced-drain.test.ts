@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Event } from "../src/frames.js";
 import { decodeFrames } from "../src/testing/instance.js";
-import { ServiceDriver } from "./adapter-instances.js";
+import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 
 const STATELESS_SERVICE = { snapshot: () => "", restore() {} };
 
@@ -72,4 +72,48 @@ test("a withheld timer does not fire after its cancellation or replacement", asy
     decodeFrames(payload.subarray(0, -8)).map(({ id }) => id),
     [3],
   );
+});
+
+test("no client event follows the handleFreeze of a forced drain", async () => {
+  const calls: string[] = [];
+  let finishHandler = (_?: unknown) => {};
+  const driver = await ServiceDriver.start((context) => ({
+    ...STATELESS_SERVICE,
+    handleMessage: (stream) => {
+      context.close(stream);
+      return new Promise((resolve) => (finishHandler = resolve));
+    },
+    handleDrain: () => void setTimeout(() => driver.sendMessage(1)),
+    handleFreeze: () => void calls.push("freeze"),
+    handleClose: () => void calls.push("close"),
+    handleWritable: () => void calls.push("writable"),
+    handleConnectionOpen: () => void calls.push("connection open"),
+    handleConnectionClose: () => void calls.push("connection close"),
+  }));
+  const { holder } = driver;
+  await driver.sendMessage(9);
+  const finishEarlyHandler = finishHandler;
+  await holder.copyParts(Event.Prepare, 1);
+  const drained = holder.requestAnswer(Event.Drain, new Map());
+  await waitUntil(() => finishHandler !== finishEarlyHandler);
+  finishEarlyHandler();
+  await waitUntil(() => calls.length > 0);
+  const events = [
+    [Event.Close, 1],
+    [Event.Close, 2],
+    [Event.Writable, 3],
+    [Event.ConnectionOpen, 4],
+    [Event.ConnectionClose, 4],
+  ];
+  for (const [type, id] of events) await holder.sendEvent(type, id, Buffer.from("{}"));
+  finishHandler();
+  await drained;
+  const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
+  assert.deepEqual(calls, ["freeze"]);
+  assert.deepEqual(
+    decodeFrames(payload.subarray(0, -8)).map(({ type, id }) => [type, id]),
+    events,
+  );
+  await holder.sendEvent(Event.Resume);
+  await waitUntil(() => calls.length === events.length + 1);
 });

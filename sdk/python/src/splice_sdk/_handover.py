@@ -161,6 +161,7 @@ class Source:
         await wait_for_event_work(state, time.monotonic(), FREEZE_HOOK_DELAY_S if has_hook else inf)
         self._scheduler.withhold_events()
         if has_hook and has_young_event_work(state):
+            self._scheduler.withhold_notifications()
             await self._call_freeze_hook()
         await wait_for_event_work(state)
 

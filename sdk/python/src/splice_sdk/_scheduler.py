@@ -41,6 +41,8 @@ INPUT_EVENTS = {
 }
 # What `withhold_events` queues besides timers. The other events may end work that is running.
 WITHHELD_EVENTS = INPUT_EVENTS | {Event.OPEN, Event.HTTP_REQUEST, Event.WEBSOCKET_UPGRADE}
+# What may end running work until `handle_freeze`, after which no client event may run.
+NOTIFICATION_EVENTS = CLOSE_EVENTS | ANSWER_EVENTS | {Event.CONNECTION_OPEN, Event.STREAM_OPENED}
 
 Handler = Callable[[int, bytes], object]
 
@@ -134,6 +136,10 @@ class Scheduler:
         """Suspend the queues and queue new input too, across checkpoints, until `admit_events`."""
         self._withheld_events = WITHHELD_EVENTS | ({Event.TIMER} if includes_timers else set())
         self.suspend_queues()
+
+    def withhold_notifications(self) -> None:
+        """Add the remaining client events to those of `withhold_events`."""
+        self._withheld_events = self._withheld_events | NOTIFICATION_EVENTS
 
     def admit_events(self) -> None:
         self._withheld_events = set()
