@@ -68,20 +68,36 @@ func (c comparer) compareValues(original, copied reflect.Value) bool {
 }
 
 func (c comparer) compareMaps(original, copied reflect.Value) bool {
+	var candidates entriesByHash
 	for entries := original.MapRange(); entries.Next(); {
-		other := copied.MapIndex(entries.Key())
-		if other.IsValid() && !c.compareValues(entries.Value(), other) || !other.IsValid() && !c.hasEquivalentEntry(entries, copied) {
+		if other := copied.MapIndex(entries.Key()); other.IsValid() {
+			if !c.compareValues(entries.Value(), other) {
+				return false
+			}
+			continue
+		}
+		if c.pairedValues == nil {
+			return false
+		}
+		if candidates == nil {
+			candidates = groupEntries(copied)
+		}
+		if !c.takeEquivalentEntry(mapEntry{entries.Key(), entries.Value()}, candidates) {
 			return false
 		}
 	}
 	return original.Len() == copied.Len()
 }
 
-// hasEquivalentEntry is for a key that is or contains a pointer, whose copy has another address.
-func (c comparer) hasEquivalentEntry(entry *reflect.MapIter, copied reflect.Value) bool {
-	for others := copied.MapRange(); c.pairedValues != nil && others.Next(); {
+// takeEquivalentEntry is for a key that is or contains a pointer, whose copy has another address.
+func (c comparer) takeEquivalentEntry(entry mapEntry, candidates entriesByHash) bool {
+	hash := entry.computeHash()
+	others := candidates[hash]
+	for index, other := range others {
 		pairCount := len(*c.pairedValues)
-		if c.compareValues(entry.Key(), others.Key()) && c.compareValues(entry.Value(), others.Value()) {
+		if c.compareValues(entry.key, other.key) && c.compareValues(entry.value, other.value) {
+			others[index] = others[0]
+			candidates[hash] = others[1:]
 			return true
 		}
 		for _, original := range (*c.pairedValues)[pairCount:] {
