@@ -1,6 +1,7 @@
 package variables
 
 import (
+	"bytes"
 	"debug/dwarf"
 	"os"
 	"reflect"
@@ -66,6 +67,16 @@ func (s *Set) VisitFilledChannels(listFunctions func(id string, labels uintptr) 
 		pointerOffset := g["sched"] + listFieldOffsets(findField(goroutineType, "sched").Type)["sp"]
 		endOffset := g["stack"] + listFieldOffsets(findField(goroutineType, "stack").Type)["hi"]
 		offsetsByFunction := map[string][]uintptr{}
+		var pools map[uintptr]bool
+		isQueue := func(address uintptr) bool {
+			if !layout.isFilledChannel(address) {
+				return false
+			}
+			if pools == nil {
+				pools = s.findSharedPools()
+			}
+			return !pools[address]
+		}
 		for _, goroutine := range readPointers(s.goroutines.address, wordBytes, maxGoroutineCount) {
 			ignoreFaults(func() {
 				id, labels := strconv.FormatUint(uint64(readWord(goroutine+g["goid"])), 10), readWord(goroutine+g["labels"])
@@ -87,7 +98,7 @@ func (s *Set) VisitFilledChannels(listFunctions func(id string, labels uintptr) 
 					}
 					offsets = append(offsets, offsetsByFunction[name]...)
 				}
-				if layout.searchStack(readWord(goroutine+pointerOffset), readWord(goroutine+endOffset), offsets) {
+				if searchStack(readWord(goroutine+pointerOffset), readWord(goroutine+endOffset), offsets, isQueue) {
 					visit(id, labels)
 				}
 			})
@@ -95,18 +106,34 @@ func (s *Set) VisitFilledChannels(listFunctions func(id string, labels uintptr) 
 	})
 }
 
-// searchStack returns whether a word points to a filled channel, or to an object with one at offsets.
-func (l channelLayout) searchStack(start, end uintptr, offsets []uintptr) (isFound bool) {
+// findSharedPools returns the channels of pointers to a library's type that a variable reaches outside
+// any collection. One in a collection may belong to a connection.
+func (s *Set) findSharedPools() map[uintptr]bool {
+	pools := map[uintptr]bool{}
+	isPool := func(name string) bool {
+		element := strings.TrimPrefix(name, "hchan<*")
+		return element != name && strings.Contains(element, ".") && !IsApplicationName(element) && !IsLibraryName(element)
+	}
+	s.VisitObjects(isPool, func(Elements) ([]uintptr, bool) { return nil, false }, func(path []byte, _ string, address uintptr) {
+		if !bytes.ContainsRune(path, '[') {
+			pools[address] = true
+		}
+	})
+	return pools
+}
+
+// searchStack returns whether a word points to a queue, or to an object with one at offsets.
+func searchStack(start, end uintptr, offsets []uintptr, isQueue func(uintptr) bool) (isFound bool) {
 	isPointer := func(word uintptr) bool {
 		return word%wordBytes == 0 && word>>32 != 0 && word+maxHeapBytes-start < 2*maxHeapBytes
 	}
 	for address := start; address < end && end-start <= maxStackBytes && !isFound; address += wordBytes {
 		if word := readWord(address); isPointer(word) {
-			ignoreFaults(func() { isFound = l.isFilledChannel(word) })
+			ignoreFaults(func() { isFound = isQueue(word) })
 			for _, offset := range offsets {
 				ignoreFaults(func() {
 					field := readWord(word + offset)
-					isFound = isFound || isPointer(field) && l.isFilledChannel(field)
+					isFound = isFound || isPointer(field) && isQueue(field)
 				})
 			}
 		}
