@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"reflect"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -19,6 +20,8 @@ const (
 	// A goroutine, such as a hub, may register the connections for their handlers.
 	rebuildTimeout  = 100 * time.Millisecond
 	rebuildInterval = time.Millisecond
+	// The goroutines that HandleActivate starts get this many times rebuildInterval to set their timers.
+	activationIntervalCount = 10
 )
 
 // expectation is what the target must have once its handlers have restarted.
@@ -196,8 +199,11 @@ func (t *connTable[_]) callHandleActivate(info InstanceInfo) error {
 	if t.server.HandleActivate == nil {
 		return nil
 	}
-	earlierTimers := t.listTimers()
+	earlierTimers, goroutineCount := t.listTimers(), runtime.NumGoroutine()
 	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
+	for index := 0; index < activationIntervalCount && runtime.NumGoroutine() > goroutineCount; index++ {
+		time.Sleep(rebuildInterval)
+	}
 	t.recordActivatedTimers(earlierTimers)
 	return err
 }
