@@ -64,9 +64,9 @@ func (s *Set) ListPendingTimers() (pending []Timer) {
 }
 
 // FindCapturedConnections returns the values of ids for the connections that timer has captured.
-// With isIndirect, it also searches the captured structs and collections.
+// With isIndirect, it also searches the captured structs and collections, but not a hub's registry behind them.
 func (s *Set) FindCapturedConnections(timer Timer, ids map[uintptr]uint64, isIndirect bool) []uint64 {
-	w := referenceWalker{Set: s, ids: ids, visited: map[uintptr]bool{}, remainingCost: timerSearchCost}
+	w := referenceWalker{Set: s, ids: ids, visited: map[uintptr]bool{}, remainingCost: timerSearchCost, skipsRegistries: true}
 	ignoreFaults(func() {
 		captures := map[string]variable{}
 		s.closures.addCaptures(captures, timer.closure, maxClosureDepth)
