@@ -60,7 +60,7 @@ def test_move_keeps_a_periodic_timer_and_a_batched_reply(cluster: Cluster, progr
             assert client.connection.recv(100) == b"reply\n"
 
 
-@pytest.mark.parametrize("variant", ["plain", "marshaler"])
+@pytest.mark.parametrize("variant", ["plain", "marshaler", "locking-state", "hub"])
 def test_handler_without_a_mutex_resets_no_bystander(
     cluster: Cluster, program: str, variant: str
 ) -> None:
@@ -99,4 +99,24 @@ def test_move_waits_for_the_startup_of_its_target(cluster: Cluster, program: str
         client = connect()
         assert client.send_request("wait for the startup") == "started"
         cluster.run_command("move", "loading")
+        assert client.send_request("total") == "100"
+
+
+@pytest.mark.parametrize("variant", ["state-mutex", "array-key", "sync-map", "condition"])
+def test_indirectly_reached_mutex_resets_all(cluster: Cluster, program: str, variant: str) -> None:
+    with run_service(cluster, variant, program, variant) as connect:
+        bystander = connect()
+        assert bystander.send_request("total") == "100"
+        assert connect().send_request("hang with a mutex") == "started"
+        cluster.run_command("move", variant, "--force")
+        assert_reset(bystander)
+
+
+@pytest.mark.parametrize("variant", ["pool", "asynchronous"])
+def test_shared_pool_and_activated_timer_move(cluster: Cluster, program: str, variant: str) -> None:
+    with run_service(cluster, variant, program, variant) as connect:
+        client = connect()
+        for _ in range(2):
+            assert client.send_request("total") == "100"
+            cluster.run_command("move", variant)
         assert client.send_request("total") == "100"

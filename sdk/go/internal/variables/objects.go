@@ -34,9 +34,13 @@ type IndexSelector func(Elements) (indexes []uintptr, selectsAll bool)
 // selectIndexes may be nil.
 func (s *Set) VisitObjects(selectsType func(string) bool, selectIndexes IndexSelector, visit ObjectVisitor) {
 	w := objectWalker{Set: s, selectsType: selectsType, selectIndexes: selectIndexes, visit: visit}
+	w.visitVariables()
+}
+
+func (w *objectWalker) visitVariables() {
 	w.reachingTypes, w.flatTypes = map[dwarf.Type]bool{}, map[dwarf.Type]bool{}
-	for name, value := range s.values {
-		if !s.IsIgnored(name) {
+	for name, value := range w.values {
+		if !w.IsIgnored(name) {
 			w.visited, w.remainingCost = map[variable]bool{}, MaxCost
 			ignoreFaults(func() { w.visitValue(append(make([]byte, 0, maxPathBytes), name...), value) })
 		}
@@ -51,6 +55,10 @@ type objectWalker struct {
 	reachingTypes, flatTypes map[dwarf.Type]bool
 	visited                  map[variable]bool
 	remainingCost            int
+	// isExhaustive includes the state, and the keys and values of every map. Paths are then not unique.
+	isExhaustive bool
+	// isInsideState is set while the search is in the state, or in what that points to.
+	isInsideState bool
 }
 
 func getTypeName(valueType dwarf.Type) string {
@@ -70,9 +78,15 @@ func (w *objectWalker) canReachSelection(valueType dwarf.Type) bool {
 }
 
 func (w *objectWalker) visitValue(path []byte, value variable) {
-	if w.remainingCost--; len(path) > maxPathBytes || w.isInState(value.valueType, value.address) ||
-		!w.canReachSelection(value.valueType) {
+	if w.remainingCost--; len(path) > maxPathBytes || !w.canReachSelection(value.valueType) {
 		return
+	}
+	if !w.isInsideState && w.isInState(value.valueType, value.address) {
+		if !w.isExhaustive {
+			return
+		}
+		w.isInsideState = true
+		defer func() { w.isInsideState = false }()
 	}
 	if name := getTypeName(value.valueType); w.selectsType(name) {
 		w.visit(path, name, value.address)
@@ -174,7 +188,7 @@ func (w *objectWalker) visitInterface(path []byte, interfaceType *dwarf.StructTy
 	}
 }
 
-// visitEntry skips an entry unless its key is a string or a number.
+// visitEntry skips an entry unless its key is a string or a number, or isExhaustive is set.
 func (w *objectWalker) visitEntry(path []byte, entry []variable) {
 	if slot := entry[0]; len(entry) == 1 {
 		entry = nil
@@ -183,6 +197,11 @@ func (w *objectWalker) visitEntry(path []byte, entry []variable) {
 		}
 	}
 	key := entry[0]
+	if w.isExhaustive {
+		w.visitValue(append(path, "[key]"...), key)
+		w.visitValue(append(path, "[]"...), entry[1])
+		return
+	}
 	path = append(path, '[')
 	switch keyType := removeNames(key.valueType).(type) {
 	case interface{ Basic() *dwarf.BasicType }:

@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"log"
 	"net"
@@ -59,6 +60,8 @@ func scheduleRound(delay time.Duration, conn net.Conn) {
 
 func repeatReport() { time.AfterFunc(20*time.Millisecond, repeatReport) }
 
+func repeatHourly() { time.AfterFunc(time.Hour, repeatHourly) }
+
 func transferAmount(duration time.Duration) {
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -67,7 +70,75 @@ func transferAmount(duration time.Duration) {
 	accounts.Balances[1] += 10
 }
 
+// encodedLedger has its own mutex, which its marshaler locks unless skipsMutex is set.
+type encodedLedger struct{ sync.Mutex }
+
+func (l *encodedLedger) GobEncode() ([]byte, error) {
+	if !skipsMutex {
+		l.Lock()
+		defer l.Unlock()
+	}
+	return []byte{100}, nil
+}
+
+func (l *encodedLedger) GobDecode([]byte) error { return nil }
+
+type hub struct {
+	members map[*member]bool
+	buffers chan *bytes.Buffer
+}
+
+type member struct {
+	hub  *hub
+	conn *splice.Conn[int]
+}
+
+var (
+	lobby         = &hub{map[*member]bool{}, make(chan *bytes.Buffer, 8)}
+	encoded       = &encodedLedger{}
+	skipsMutex    = os.Args[1] == "state-mutex"
+	keyedMutexes  = map[[2]int]*sync.Mutex{{1, 2}: {}}
+	storedMutexes sync.Map
+	condition     = sync.NewCond(&sync.Mutex{})
+)
+
+func selectMutex(variant string) sync.Locker {
+	stored, _ := storedMutexes.LoadOrStore("a", &sync.Mutex{})
+	return map[string]sync.Locker{
+		"state-mutex": encoded, "array-key": keyedMutexes[[2]int{1, 2}], "sync-map": stored.(*sync.Mutex), "condition": condition.L,
+	}[variant]
+}
+
+//go:noinline
+func (h *hub) sendPings(conn net.Conn) {
+	for range time.Tick(time.Hour) {
+		buffer := <-h.buffers
+		conn.Write(buffer.Bytes())
+		h.buffers <- buffer
+	}
+}
+
+func (h *hub) setMembership(it *member, isMember bool) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	if h.members[it] = true; !isMember {
+		delete(h.members, it)
+	}
+}
+
+//go:noinline
+func (m *member) closeConnection() { m.conn.Close() }
+
 func serveClient(conn *splice.Conn[int]) {
+	switch os.Args[1] {
+	case "pool":
+		go lobby.sendPings(conn)
+	case "hub":
+		it := &member{lobby, conn}
+		lobby.setMembership(it, true)
+		defer lobby.setMembership(it, false)
+		defer time.AfterFunc(time.Hour, it.closeConnection).Stop()
+	}
 	idleTimer := time.AfterFunc(time.Hour, func() { conn.Close() })
 	defer idleTimer.Stop()
 	slow, fast := &client{conn, make(chan string, 9)}, &client{conn, make(chan string, 9)}
@@ -96,6 +167,9 @@ func serveClient(conn *splice.Conn[int]) {
 			scheduleRound(time.Hour, nil)
 		case "wait for the startup":
 			<-loaded
+		case "hang with a mutex":
+			selectMutex(os.Args[1]).Lock()
+			fallthrough
 		case "hang":
 			fmt.Fprintln(conn, "started")
 			time.Sleep(time.Hour)
@@ -107,6 +181,9 @@ func serveClient(conn *splice.Conn[int]) {
 				transferAmount(10 * time.Millisecond)
 			}
 		case "total":
+			if os.Args[1] == "pool" {
+				lobby.buffers <- new(bytes.Buffer)
+			}
 			mutex.Lock()
 			fmt.Fprintln(conn, accounts.Balances[0]+accounts.Balances[1])
 			mutex.Unlock()
@@ -129,6 +206,13 @@ func main() {
 		}
 	case "periodic":
 		server.HandleActivate = func(*splice.Context, splice.InstanceInfo) error { repeatReport(); return nil }
+	case "asynchronous":
+		server.HandleActivate = func(*splice.Context, splice.InstanceInfo) error { go repeatHourly(); return nil }
+	case "pool":
+		// The search of stacks follows only pointers into the heap.
+		lobby = &hub{buffers: make(chan *bytes.Buffer, 8)}
+	case "state-mutex", "locking-state":
+		server.State = encoded
 	case "loading":
 		go func() {
 			time.Sleep(time.Second)
