@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+from cluster import REPOSITORY_ROOT, Cluster, is_process_running, run_dev_cluster, wait_until
 from delay_relay import DelayRelay
 from sidecar_commands import build_example_command, wrap_in_sidecar
 from store_client import connect_store, run_joined_store
@@ -46,7 +46,8 @@ def test_finish_gives_handlers_their_time_before_the_stop_timeout(
 ) -> None:
     result_file = tmp_path / "result"
     result_file.touch()
-    command = wrap_in_sidecar([sys.executable, "-c", SLOW_CLOSE_SERVICE, str(result_file)])
+    python = ["env", f"PYTHONPATH={REPOSITORY_ROOT / 'sdk/python/src'}", sys.executable]
+    command = wrap_in_sidecar([*python, "-c", SLOW_CLOSE_SERVICE, str(result_file)])
     port = cluster.create_service("slow-close", "tcp", command=command)["tcp"]
     with socket.create_connection((cluster.gateways[0].public_ip, port), TIMEOUT_S) as client:
         client.sendall(b"end")
