@@ -129,3 +129,22 @@ def test_sources_that_redirect_a_dead_gateway_delay_no_signal(tmp_path: Path) ->
         wait_until(lambda: count_signals() >= 8, "the first signals")
         # After 22 s without progress, the command signals every instance anyway.
         wait_until(lambda: count_signals() == 9, "the last signal", timeout_s=21)
+
+
+def test_exit_status_names_a_holder_that_died_before_its_signal(tmp_path: Path) -> None:
+    gate_file = tmp_path / "gate"
+    script = f'while [ -e {gate_file} ]; do sleep 0.1; done; exec "$@"'
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        pids = {}
+        for name in (f"room-{index}" for index in range(9)):
+            create_service(cluster, name, "--", "sh", "-c", script, "sh", *LEDGER_COMMAND)
+            pids[name] = cluster.run_json("service", "get", name)["holder"]["pid"]
+        gate_file.touch()
+        command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as stop:
+            wait_until(lambda: len(cluster.run_json("moves", "list")) >= 8, "the first requests")
+            name = min(pids.keys() - {it["service"] for it in cluster.run_json("moves", "list")})
+            os.kill(pids[name], signal.SIGKILL)
+            gate_file.unlink()
+            assert f"lost their state and connections: {name}\n" in stop.communicate()[1]
+        assert stop.returncode == 1

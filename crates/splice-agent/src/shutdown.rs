@@ -39,11 +39,14 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(22);
 /// In the directory of an instance that has released its service, or is told to stop.
 const DEPARTURE_FILE_NAME: &str = "departed";
 
+/// An instance's open `ONLY_COPY_FILE_PATH`, which the agent removes after the exit.
+struct OnlyCopyFile {
+    service_name: String,
+    file: File,
+}
+
 /// An instance whose SDK process has got SIGTERM.
 struct Termination {
-    service_name: String,
-    /// Its `ONLY_COPY_FILE_PATH`, which the agent removes after the exit.
-    file: Option<File>,
     /// It needs no move any more, but may redirect a silent gateway until its termination timeout.
     has_departed: bool,
 }
@@ -51,6 +54,8 @@ struct Termination {
 struct Shutdown<'a> {
     directory: &'a DataDirectory,
     terminations: HashMap<InstanceId, Termination>,
+    /// Of all instances, because a holder may die before it gets SIGTERM.
+    only_copy_files: HashMap<InstanceId, OnlyCopyFile>,
     /// The instances that got SIGTERM before they had an SDK process. A wrapper may survive that.
     starting_ids: HashSet<InstanceId>,
     lost_services: Vec<String>,
@@ -64,21 +69,20 @@ pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
     let directory = DataDirectory::create(&config.data_directory)?;
     let marker = lock_marker(&directory)
         .inspect_err(|error| tracing::warn!(%error, "cannot keep new instances off this host"));
-    // Control must know of every host that stops now before any of their holders asks for a move.
-    sleep(2 * HEARTBEAT_INTERVAL).await;
     let mut shutdown = Shutdown {
         directory: &directory,
         terminations: HashMap::new(),
+        only_copy_files: HashMap::new(),
         starting_ids: HashSet::new(),
         lost_services: Vec::new(),
         last_progress_time: Instant::now(),
     };
+    shutdown.scan_instances()?;
+    // Control must know of every host that stops now before any of their holders asks for a move.
+    sleep(2 * HEARTBEAT_INTERVAL).await;
+    shutdown.last_progress_time = Instant::now();
     for scan_index in 0.. {
-        let instances = discovery::find_instances(&directory, &HashSet::new())?;
-        let processes: HashMap<_, _> = (instances.into_iter())
-            .filter_map(|(id, process)| Some((id, process.filter(|it| !it.has_exited())?)))
-            .collect();
-        shutdown.record_exits(&processes);
+        let processes = shutdown.scan_instances()?;
         if processes.is_empty() {
             break;
         } else if scan_index == 0 {
@@ -100,10 +104,35 @@ pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
 }
 
 impl Shutdown<'_> {
+    /// Returns the running instances, and records the exits since the last call.
+    fn scan_instances(&mut self) -> Result<HashMap<InstanceId, Process>> {
+        let instances = discovery::find_instances(self.directory, &HashSet::new())?;
+        let processes: HashMap<_, _> = (instances.into_iter())
+            .filter_map(|(id, process)| Some((id, process.filter(|it| !it.has_exited())?)))
+            .collect();
+        self.record_exits(&processes);
+        processes.keys().for_each(|&id| self.open_only_copy_file(id));
+        Ok(processes)
+    }
+
+    fn open_only_copy_file(&mut self, instance_id: InstanceId) {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let path = self.directory.instance_path(instance_id).join(ONLY_COPY_FILE_PATH);
+        if !self.only_copy_files.contains_key(&instance_id)
+            && let Ok(file) = rustix::fs::open(&path, flags, Mode::empty()).map(File::from)
+        {
+            let service_name = load_assignment(self.directory, instance_id)
+                .map_or_else(|| format!("that of instance {instance_id}"), |it| it.service_name);
+            self.only_copy_files.insert(instance_id, OnlyCopyFile { service_name, file });
+        }
+    }
+
     fn record_exits(&mut self, processes: &HashMap<InstanceId, Process>) {
-        for (_, exited) in self.terminations.extract_if(|id, _| !processes.contains_key(id)) {
+        if self.terminations.extract_if(|id, _| !processes.contains_key(id)).count() > 0 {
             self.last_progress_time = Instant::now();
-            if exited.file.is_some_and(|file| file.metadata().is_ok_and(|it| it.len() > 0)) {
+        }
+        for (_, exited) in self.only_copy_files.extract_if(|id, _| !processes.contains_key(id)) {
+            if exited.file.metadata().is_ok_and(|it| it.len() > 0) {
                 self.lost_services.push(exited.service_name);
             }
         }
@@ -151,18 +180,13 @@ impl Shutdown<'_> {
 
     fn terminate_sdk_process(&mut self, instance_id: InstanceId, pid: i32) {
         let directory = self.directory.instance_path(instance_id);
-        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let path = directory.join(ONLY_COPY_FILE_PATH);
-        let file = rustix::fs::open(&path, flags, Mode::empty()).ok().map(File::from);
+        self.open_only_copy_file(instance_id);
         // An interrupted run has sent the signal already, and a second one would end the holder.
         let creation = File::create_new(directory.join(TERMINATION_FILE_PATH));
         if !creation.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists) {
             let _ = Pid::from_raw(pid).map(|pid| kill_process(pid, Signal::TERM));
         }
-        let service_name = load_assignment(self.directory, instance_id)
-            .map_or_else(|| format!("that of instance {instance_id}"), |it| it.service_name);
-        self.terminations
-            .insert(instance_id, Termination { service_name, file, has_departed: false });
+        self.terminations.insert(instance_id, Termination { has_departed: false });
     }
 }
 
