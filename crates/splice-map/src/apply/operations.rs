@@ -224,7 +224,7 @@ impl RouteMap {
         let holder = self.find_service(&service).ok().and_then(ServiceRecord::get_holder);
         let source_host = holder.map(|holder| holder.host.clone());
         let result = if options.dry_run {
-            self.check_move(&request).map(|_| None)
+            self.check_move(&request, options.evacuated_host.as_ref()).map(|_| None)
         } else {
             let delay_ms = match options.round_start_ms.zip(self.index.names.get(&service)) {
                 Some((start_ms, &id)) => compute_phase_time_ms(id, start_ms, options.spread_ms)
@@ -252,7 +252,7 @@ impl RouteMap {
         request: MoveRequest,
         schedule: MoveSchedule,
     ) -> Result<MoveId, ApiError> {
-        let service_id = self.check_move(&request)?.id();
+        let service_id = self.check_move(&request, schedule.evacuated_host.as_ref())?.id();
         let move_id = self.update_service(service_id, |service, cluster| {
             service.enqueue_move(request, schedule, cluster)
         });
@@ -260,7 +260,11 @@ impl RouteMap {
     }
 
     /// Refuses a move that waiting cannot make possible.
-    pub(super) fn check_move(&self, request: &MoveRequest) -> Result<&ServiceRecord, ApiError> {
+    pub(super) fn check_move(
+        &self,
+        request: &MoveRequest,
+        evacuated_host: Option<&String>,
+    ) -> Result<&ServiceRecord, ApiError> {
         let name = &request.service;
         let service = self.find_service(name)?;
         check_version(request.expected_version, service.version)?;
@@ -284,7 +288,9 @@ impl RouteMap {
                 format!("an orchestrator chooses the hosts and addresses of service {name}")
             }
             (_, Some(host)) => return self.cluster.check_schedulable(host).map(|()| service),
-            (MoveMode::Move, None) if service.has_agent() && !self.has_other_host(service) => {
+            (MoveMode::Move, None)
+                if service.has_agent() && !self.has_other_host(service, evacuated_host) =>
+            {
                 format!("no other uncordoned host is registered for service {name}")
             }
             (_, None) => return Ok(service),
@@ -292,9 +298,15 @@ impl RouteMap {
         Err(ApiError::new(ErrorCode::Refused, refusal))
     }
 
-    pub(super) fn has_other_host(&self, service: &ServiceRecord) -> bool {
+    /// An evacuation needs only to leave `evacuated_host`, so the host of an active move's target counts.
+    pub(super) fn has_other_host(
+        &self,
+        service: &ServiceRecord,
+        evacuated_host: Option<&String>,
+    ) -> bool {
         let instance = service.get_successor().or(service.get_holder());
-        let current_host = instance.map(|instance| &instance.host);
+        let current_host = (evacuated_host.filter(|_| self.cluster.is_version_4()))
+            .or(instance.map(|instance| &instance.host));
         self.cluster
             .hosts
             .iter()

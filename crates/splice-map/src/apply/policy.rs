@@ -121,7 +121,7 @@ impl RouteMap {
         let mode = self.choose_policy_mode(service, policy)?;
         let request =
             MoveRequest { service: service.spec.name.clone(), mode, ..MoveRequest::default() };
-        let can_move = self.check_move(&request).is_ok();
+        let can_move = self.check_move(&request, None).is_ok();
         self.update_service(service_id, |service, cluster| {
             service.policy_due_at_ms = Some(due_at_ms);
             let round = cluster.operations.get_mut(&operation_id).filter(|_| can_move)?;
@@ -144,7 +144,7 @@ impl RouteMap {
         let is_halted = cluster.policy.halt_reason.is_some();
         let should_stay = is_halted
             || cluster.hosts.len() == 1
-            || (cluster.is_version_4() && !self.has_other_host(service))
+            || (cluster.is_version_4() && !self.has_other_host(service, None))
             || service.get_move_refusal().is_some()
             || service.get_open_trial().is_some();
         let is_readdress = should_stay && service.has_agent() && !cluster.is_version_1();

@@ -148,7 +148,9 @@ impl<'a> Observation<'a> {
             service.get_replica().filter(|_| service.replication.get_query().is_none())?;
         let target =
             service.get_successor().filter(|it| it.pid.is_none() && it.host == replica.host)?;
-        service.get_active_move().filter(|it| it.can_displace_replica(&self.map.cluster))?;
+        service
+            .get_active_move()
+            .filter(|it| service.can_displace_replica(it, &self.map.cluster))?;
         let timeout_ms = 2 * replica.start_duration_ms? + START_MARGIN_MS;
         let step = ReplicaStep::Release { epoch: replica.first_placement.epoch };
         self.has_elapsed(target.launched_at_ms, timeout_ms)

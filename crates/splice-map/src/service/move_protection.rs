@@ -13,16 +13,6 @@ use splice_proto::{
 use super::{InstanceRecord, Location, MoveRecord, ServiceRecord, replica::ReplicaRecord};
 use crate::state::Cluster;
 
-impl MoveRecord {
-    /// Returns whether a target that does not start may cost the replica. The cause may be an outage
-    /// in which no other replica starts either, so the policy readdresses instead.
-    pub fn can_displace_replica(&self, cluster: &Cluster) -> bool {
-        let operation = self.status.operation_id.and_then(|id| cluster.operations.get(&id));
-        self.request.mode == MoveMode::Move
-            && operation.is_none_or(|it| it.kind != OperationKind::PolicyRound)
-    }
-}
-
 impl InstanceRecord {
     fn supports_move_protection(&self) -> bool {
         self.can_checkpoint_in_move.is_some() && self.replica_support == Some(Ok(()))
@@ -30,6 +20,27 @@ impl InstanceRecord {
 }
 
 impl ServiceRecord {
+    /// Returns whether a target of `record` that does not start may cost the replica. The cause may
+    /// be an outage in which no other replica starts either, so the policy readdresses instead,
+    /// unless the holder must leave its host.
+    pub fn can_displace_replica(&self, record: &MoveRecord, cluster: &Cluster) -> bool {
+        let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
+        record.request.mode == MoveMode::Move
+            && (operation.is_none_or(|it| it.kind != OperationKind::PolicyRound)
+                || self.must_holder_leave())
+    }
+
+    /// Returns whether the holder has got SIGTERM, or its host is being evacuated.
+    fn must_holder_leave(&self) -> bool {
+        self.get_holder().is_some_and(|holder| {
+            self.moves.iter().any(|record| {
+                record.evacuated_host.as_ref() == Some(&holder.host)
+                    || (record.departure)
+                        .is_some_and(|it| it.is_terminating && it.instance_id == holder.id())
+            })
+        })
+    }
+
     pub fn get_next_replica(&self) -> Option<&InstanceRecord> {
         self.get_instance(self.replication.next_replica.as_ref()?.placement.instance_id)
     }
@@ -85,7 +96,7 @@ impl ServiceRecord {
         let failed_hosts = &self.recovery.start_failure_hosts;
         self.needs_next_replica()
             && self.get_replica().is_some_and(|replica| {
-                !failed_hosts.contains(&replica.host) || !record.can_displace_replica(cluster)
+                !failed_hosts.contains(&replica.host) || !self.can_displace_replica(record, cluster)
             })
     }
 

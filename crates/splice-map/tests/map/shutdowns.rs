@@ -299,3 +299,58 @@ fn drain_outlasts_the_expiry_of_its_gateway() {
         assert_eq!(gateway.unwrap().is_draining, !is_uncordoned);
     }
 }
+
+#[test]
+fn policy_move_that_waits_for_the_replica_delays_no_sigterm_or_evacuation() {
+    for (is_evacuation, is_hung) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+        let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
+        fleet.apply(Command::CreateService(spec)).unwrap();
+        fleet.run_for(1_000);
+        let (holder, replica_id) =
+            (fleet.get_holder("s0"), fleet.get_service("s0").replicas[0].instance_id);
+        for instance_id in [holder.instance_id, replica_id] {
+            fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
+        }
+        let policy = ReshufflePolicy { interval_ms: 10_000, ..Default::default() };
+        let update = PolicyUpdate { policy: Some(policy), expected_version: None };
+        fleet.apply(Command::SetPolicy(update)).unwrap();
+        // The program runs only once on a host. Returns whether a start is blocked.
+        let step = |fleet: &mut Fleet| {
+            fleet.tick();
+            let (instances, mut is_blocked) = (fleet.list_instances(), false);
+            for (host, it) in &instances {
+                let is_locked =
+                    instances.iter().any(|(at, other)| at == host && other.pid.is_some());
+                if it.pid.is_some() || it.directive != Directive::Run || !is_locked {
+                    fleet.step_instance(host, it);
+                    continue;
+                }
+                is_blocked |= *host != holder.host;
+                if !is_hung && fleet.now_ms % 1_000 < TICK_MS {
+                    fleet.report_exit(it.instance_id);
+                }
+            }
+            is_blocked
+        };
+        assert!((0..30_000 / TICK_MS).any(|_| step(&mut fleet)));
+        let operation_id = if is_evacuation {
+            let (host, request) = (holder.host.clone(), EvacuateRequest::default());
+            fleet.start_operation(Command::Evacuate { host, request }).operation_id
+        } else {
+            fleet.terminate_holder("s0");
+            None
+        };
+        for _ in 0..10_000 / TICK_MS {
+            step(&mut fleet);
+        }
+        assert_ne!(
+            fleet.get_holder("s0").instance_id,
+            holder.instance_id,
+            "{is_evacuation} {is_hung}"
+        );
+        assert!(
+            operation_id.is_none_or(|id| fleet.finish_operation(id, |_| false).has_succeeded())
+        );
+    }
+}
