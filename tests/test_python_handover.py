@@ -229,14 +229,31 @@ def test_forced_drain_calls_handle_freeze_once_for_a_handler_that_waits_for_an_e
     assert [it.payload for it in commands] == [b"early", b"freeze", b"late"]
 
 
-def test_forced_drain_withholds_input_although_no_handler_is_running() -> None:
+def test_forced_drain_withholds_no_input_of_a_service_with_only_synchronous_handlers() -> None:
     async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.DATA, 1, b"early")
+        await start_forced_drain(instance, 1000)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        await instance.send_event(Event.DATA, 1, b"late")
+        await instance.request_answer(Event.FREEZE, {})
+
+    assert [it.payload for it in run_scenario(Echo, force_move)] == [b"early", b"late"]
+
+
+def test_forced_drain_withholds_input_although_no_handler_is_running() -> None:
+    class Asynchronous(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await asyncio.sleep(0)
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"early")
+        await instance.wait_until_idle()
         await start_forced_drain(instance, 1000)
         assert (await instance._replies.get()).type == Reply.DRAINED
         await instance.send_event(Event.DATA, 1, b"late")
         assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
 
-    assert run_scenario(Echo, force_move) == []
+    assert run_scenario(Asynchronous, force_move) == []
 
 
 def test_forced_drain_delivers_the_timer_that_a_handler_waits_for(
@@ -333,3 +350,26 @@ def test_no_client_event_follows_the_freeze_hook_of_a_forced_drain() -> None:
     closed_ids: list[int] = []
     run_scenario(Waiting, force_move)
     assert closed_ids == [3, 4]
+
+
+def test_hold_of_an_early_freeze_hook_does_not_block_a_checkpoint() -> None:
+    class Holding(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await ticks[stream].wait()
+
+        def handle_freeze(self) -> None:
+            self.context.hold()
+            ticks[2].set()
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+        await start_forced_drain(instance, 1000)
+        await asyncio.sleep(0.05)
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        ticks[1].set()
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        for step in (Event.CHECKPOINT, Event.FREEZE):
+            assert (await instance.request_answer(step, {})).type == Reply.SNAPSHOT
+
+    ticks = {1: asyncio.Event(), 2: asyncio.Event()}
+    run_scenario(Holding, force_move)

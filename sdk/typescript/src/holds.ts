@@ -21,6 +21,8 @@ export interface HoldEntry {
 export class Holds {
   /** Set during the synchronous part of a client's or timer's handler. */
   isInHandler = false;
+  /** Whether the work of an event has ever outlasted its handler's synchronous part. */
+  hasHadEventWork = false;
   #entries = new Set<HoldEntry>();
 
   constructor(private readonly handleIdle: () => void) {}
@@ -38,6 +40,7 @@ export class Holds {
     const isEventWork = this.isInHandler || interruptWork !== undefined;
     const entry = { description, startTime, isEventWork, interruptWork, release };
     this.#entries.add(entry);
+    this.hasHadEventWork ||= isEventWork;
     return entry;
   }
 
@@ -55,9 +58,13 @@ export class Holds {
     );
   }
 
-  /** Interrupts the holds from before `time`. */
-  abandonHolds(time: number): void {
-    for (const entry of [...this.#entries].filter(({ startTime }) => startTime <= time)) {
+  listBackgroundHolds(): HoldEntry[] {
+    return [...this.#entries].filter((it) => !it.isEventWork);
+  }
+
+  /** Interrupts those of `entries` that are from before `time`. */
+  abandonHolds(time: number, entries = [...this.#entries]): void {
+    for (const entry of entries.filter(({ startTime }) => startTime <= time)) {
       console.warn(`a forced move abandons ${entry.description}`);
       entry.interruptWork?.();
       entry.release();

@@ -12,7 +12,7 @@ import {
 import { encodeUint64s } from "./codec.js";
 import { type Failure, reportFailure } from "./failure.js";
 import { Event, Reply } from "./frames.js";
-import { BLOCKING_AGE_MS, MoveRefusedError } from "./holds.js";
+import { BLOCKING_AGE_MS, type HoldEntry, MoveRefusedError } from "./holds.js";
 import type { Scheduler } from "./scheduler.js";
 import type { MoveInfo, Service } from "./service.js";
 import type { InstanceState } from "./state.js";
@@ -56,6 +56,10 @@ export class Source {
 
   get #dirtyPartsField(): "dirtyParts" | "replicaDirtyParts" {
     return this.isForReplica ? "replicaDirtyParts" : "dirtyParts";
+  }
+
+  get #forcedWaitMs(): number {
+    return Math.min(this.#freezeTimeoutMs * FORCED_WAIT_FRACTION, BLOCKING_AGE_MS);
   }
 
   scheduleStep(type: Event, id: number): void {
@@ -143,7 +147,9 @@ export class Source {
     signal.throwIfAborted();
     if (cause && !isForced) throw new MoveRefusedError(cause);
     this.#checkBlocker();
-    if (isForced && !this.service.isBusy) await this.#finishYoungHandlers();
+    // Withheld input also waits for the copy rounds, which synchronous handlers need not do.
+    if (isForced && !this.service.isBusy && holds.hasHadEventWork)
+      await this.#finishYoungHandlers();
     else if (!this.service.handleDrain) {
       this.scheduler.suspendRequests();
       const findRequest = () => [...this.state.requestHandlers.values()].find((it) => it.isRunning);
@@ -166,11 +172,24 @@ export class Source {
     const timeoutMs = this.service.handleFreeze ? FREEZE_HOOK_DELAY_MS : BLOCKING_AGE_MS;
     await waitForEventWork(performance.now(), timeoutMs);
     this.scheduler.withholdEvents({ includesTimers: true });
+    const earlierHolds = new Set(holds.listBackgroundHolds());
     if (this.service.handleFreeze && holds.hasYoungEventWork()) {
       this.scheduler.withholdNotifications();
       await this.#callFreezeHook();
     }
+    const hookHolds = new Set(holds.listBackgroundHolds().filter((it) => !earlierHolds.has(it)));
     await waitForEventWork(Infinity, BLOCKING_AGE_MS);
+    await this.#endHookHolds(hookHolds);
+  }
+
+  /** They would block a replica's checkpoint, and so the pause that is meant to end them. */
+  async #endHookHolds(hookHolds: Set<HoldEntry>): Promise<void> {
+    const { holds } = this.state;
+    const { signal } = this.#move;
+    const listHolds = () => holds.listBackgroundHolds().filter((it) => hookHolds.has(it));
+    await waitForBlockers(() => listHolds().at(0), this.#forcedWaitMs, signal);
+    signal.throwIfAborted();
+    holds.abandonHolds(Infinity, listHolds());
   }
 
   async #callFreezeHook(): Promise<void> {
@@ -212,8 +231,7 @@ export class Source {
   /** Interrupts each hold once it blocks. It interrupts all before the pause times out. */
   #startAbandoningHolds(): NodeJS.Timeout {
     const startTime = performance.now();
-    const timeoutMs = Math.min(this.#freezeTimeoutMs * FORCED_WAIT_FRACTION, BLOCKING_AGE_MS);
-    const deadline = startTime + timeoutMs;
+    const deadline = startTime + this.#forcedWaitMs;
     return setInterval(() => {
       const now = performance.now();
       if (!this.#move.signal.aborted)

@@ -131,6 +131,20 @@ test("a forced move waits for a handler that has just started", async () => {
   assert.deepEqual(driver.listOutput(1, [Command.SendText, Command.Interrupt]), ["done"]);
 });
 
+for (const order of ["before", "after"]) {
+  test(`a complete forced move answers a message from just ${order} its drain`, async () => {
+    const driver = await ServiceDriver.start((context) => ({
+      handleMessage: async (stream) => context.send(stream, await sleep(600, "done")),
+      snapshot: () => "",
+      restore() {},
+    }));
+    if (order === "before") await driver.sendMessage(1);
+    const beforePause = () => order === "after" && driver.sendMessage(1);
+    await driver.moveService({ isForced: true, beforePause });
+    assert.deepEqual(driver.listOutput(1, [Command.SendText, Command.Interrupt]), ["done"]);
+  });
+}
+
 test("a service continues after an error in handleAbort", async () => {
   const driver = await ServiceDriver.start((context) => ({
     handleMessage: (stream, message) => context.send(stream, message),
@@ -145,28 +159,24 @@ test("a service continues after an error in handleAbort", async () => {
 
 test("a forced drain withholds new input, and its pause ends a young hold", async () => {
   let isHoldFinished = false;
-  let startHold = () => {};
-  const driver = await ServiceDriver.start((context) => {
-    startHold = () => {
+  const driver = await ServiceDriver.start((context) => ({
+    handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
+    handleFreeze() {
       const hold = context.hold();
       setTimeout(() => {
         isHoldFinished = true;
         hold.release();
       }, 4900).unref();
-    };
-    return {
-      handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
-      snapshot: () => `finished: ${isHoldFinished}`,
-      restore() {},
-    };
-  });
+    },
+    snapshot: () => `finished: ${isHoldFinished}`,
+    restore() {},
+  }));
   const { holder } = driver;
   for (const text of "abcde") await holder.sendEvent(Event.TextMessage, 1, Buffer.from(text));
   await holder.copyParts(Event.Prepare, 1);
   await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
   await holder.sendEvent(Event.TextMessage, 2, Buffer.from("late"));
   for (const step of [Event.Checkpoint, Event.Freeze]) {
-    if (step === Event.Freeze) startHold();
     const { payload } = await holder.requestAnswer(step, new Map());
     assert.match(`${payload}`, /finished: false.*late/s);
   }

@@ -10,11 +10,26 @@ import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 
 const STATELESS_SERVICE = { snapshot: () => "", restore() {} };
 
-test("a forced drain withholds input although no handler is running", async () => {
+test("a forced drain withholds no input of a service with only synchronous handlers", async () => {
   const driver = await ServiceDriver.start((context) => ({
     ...STATELESS_SERVICE,
     handleMessage: (stream, message) => context.send(stream, message),
   }));
+  await driver.sendMessage(1, "early");
+  await driver.holder.copyParts(Event.Prepare, 1);
+  await driver.holder.requestAnswer(Event.Drain, new Map());
+  await driver.sendMessage(1, "late");
+  await driver.holder.requestAnswer(Event.Freeze, new Map());
+  assert.deepEqual(driver.listOutput(1), ["early", "late"]);
+});
+
+test("a forced drain withholds input although no handler is running", async () => {
+  const driver = await ServiceDriver.start((context) => ({
+    ...STATELESS_SERVICE,
+    handleMessage: async (stream, message) => context.send(stream, message),
+  }));
+  await driver.sendMessage(2, "early");
+  await driver.holder.waitUntilIdle();
   await driver.holder.copyParts(Event.Prepare, 1);
   await driver.holder.requestAnswer(Event.Drain, new Map());
   await driver.sendMessage(1, "late");
@@ -60,9 +75,10 @@ test("a withheld timer does not fire after its cancellation or replacement", asy
       context.cancelTimer(1);
       context.setTimer(2, 60_000);
     };
-    return { ...STATELESS_SERVICE, handleTimer() {} };
+    return { ...STATELESS_SERVICE, async handleTimer() {} };
   });
   const { holder } = driver;
+  await holder.sendEvent(Event.Timer, 4);
   await holder.copyParts(Event.Prepare, 1);
   await holder.requestAnswer(Event.Drain, new Map());
   for (const key of [1, 2, 3]) await holder.sendEvent(Event.Timer, key);

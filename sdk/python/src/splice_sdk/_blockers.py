@@ -54,11 +54,24 @@ async def wait_for_event_work(
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
+def get_forced_wait_s(state: InstanceState) -> float:
+    # The test kit has no freeze timeout.
+    return min(state.freeze_timeout_s * FORCED_WAIT_FRACTION or DRAIN_TIMEOUT_S, DRAIN_TIMEOUT_S)
+
+
+async def end_background_holds(state: InstanceState, holds: set[Hold]) -> None:
+    """Interrupt those of `holds` that outlast the wait of a forced move's pause."""
+    deadline = monotonic() + get_forced_wait_s(state)
+    while holds & state.holds.keys() and monotonic() < deadline:
+        await asyncio.sleep(POLL_INTERVAL_S)
+    for hold in holds & state.holds.keys():
+        logger.warning("a forced move interrupts %s", hold.cause)
+        (hold.interrupt or hold.release)()
+
+
 async def interrupt_holds(state: InstanceState, start_time: float) -> None:
     """End the holds of a forced move's pause: old ones at once, and all before it times out."""
-    # The test kit has no freeze timeout.
-    timeout_s = state.freeze_timeout_s * FORCED_WAIT_FRACTION or DRAIN_TIMEOUT_S
-    deadline = start_time + min(timeout_s, DRAIN_TIMEOUT_S)
+    deadline = start_time + get_forced_wait_s(state)
     interrupted: set[Hold] = set()
     await run_queued_callbacks()
     while state.holds.keys() - interrupted:

@@ -20,6 +20,7 @@ from ._awaiting import (
 from ._blockers import (
     CLEANUP_WAIT_S,
     BlockerMonitor,
+    end_background_holds,
     has_young_event_work,
     interrupt_holds,
     wait_for_current_holds,
@@ -151,7 +152,9 @@ class Source:
     async def _finish_young_handlers(self) -> None:
         """The pause of a forced move would interrupt a handler that starts before it."""
         service, state = self._service, self._state
-        if not (service._freezes_in_drain or has_young_event_work(state)):
+        # Withheld input also waits for the copy rounds, which synchronous handlers need not do.
+        may_start_work = service._freezes_in_drain and state.has_finished_event_work
+        if not (may_start_work or has_young_event_work(state)):
             return
         has_hook = service._freezes_in_drain and (
             getattr(service.handle_freeze, "__func__", None) is not Service.handle_freeze
@@ -160,10 +163,14 @@ class Source:
         self._scheduler.withhold_events(includes_timers=False)
         await wait_for_event_work(state, time.monotonic(), FREEZE_HOOK_DELAY_S if has_hook else inf)
         self._scheduler.withhold_events()
+        earlier_holds = set(state.holds)
         if has_hook and has_young_event_work(state):
             self._scheduler.withhold_notifications()
             await self._call_freeze_hook()
+        hook_holds = {hold for hold in state.holds.keys() - earlier_holds if not hold.is_event_work}
         await wait_for_event_work(state)
+        # They would block a replica's checkpoint, and so the pause that is meant to end them.
+        await end_background_holds(state, hook_holds)
 
     async def _mark_all_parts_dirty(self) -> None:
         dirty_parts = self._start_tracking()
