@@ -211,6 +211,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A burst of small broadcasts reset healthy readers](bug-broadcast-burst.md)
 - [Each checkpoint renewed the input quota of a stream behind a slow handler](bug-checkpoints-renew-input-quota.md)
 - [The chunk probe made a truncated response look complete](bug-chunk-probe-completes-response.md)
+- [After SIGTERM, a close ran after `handle_freeze` in Python and TypeScript, and its changes were lost](bug-close-follows-early-freeze-hook.md)
 - [A browser's HTTP/2 request reached the service of another name](bug-coalesced-http2-request.md)
 - [A comment made a data file part of a Node program](bug-comment-makes-data-file-a-program.md)
 - [Refused requests filled the memory and disk of the control nodes](bug-control-log-size.md)
@@ -245,16 +246,19 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A failover reset HTTP requests that were a few seconds old](bug-failover-reset-young-upload.md)
 - [An unused key from a machine with a fast clock escaped a revocation of its name](bug-fast-clock-key.md)
 - [Agents deleted services' files while a new control cluster waited for its restore](bug-files-deleted-before-restore.md)
+- [A finish killed a close handler after 1 s, so `handle_stop` never ran](bug-finish-kills-close-handler.md)
 - [A finishing service had no replica, and lost its output without a quorum](bug-finish-was-not-replicated.md)
 - [After slow handlers, a replicated service withheld its output for four times their duration](bug-finished-handlers-delay-output.md)
 - [A match that finished without control restarted empty if its host then died](bug-finished-match-restarts.md)
 - [One flapping gateway kept the services of a dead host down](bug-flapping-gateway-blocked-takeover.md)
 - [`--force-new-cluster` waited for the lost members after a reboot](bug-forced-cluster-planned-members.md)
+- [SIGTERM stalled a Python or TypeScript service with only synchronous handlers through its copy rounds](bug-forced-drain-stalls-synchronous-service.md)
 - [SIGTERM stalled a service for 5 s if its handlers waited for a timer](bug-forced-drain-withholds-awaited-timers.md)
 - [SIGTERM lost the state of a Python or TypeScript holder whose work outlasted the pause](bug-forced-pause-outlasts-freeze-timeout.md)
 - [Idle clients took the descriptors of a `--forward` sidecar's links](bug-forward-descriptor-reserve.md)
 - [`--forward` gave remote clients the trust of loopback](bug-forward-loopback-trust.md)
 - [A forwarded server's reset overtook its complete response](bug-forward-reset-overtakes-response.md)
+- [A hold that `handle_freeze` took in a forced drain blocked the next checkpoint, in Python and TypeScript](bug-freeze-hook-hold-blocks-checkpoint.md)
 - [Moves less than 30 s apart kept an incomplete request open for good](bug-frequent-moves-kept-incomplete-requests.md)
 - [A full log pipe stopped an agent, a sidecar or an example](bug-full-log-pipe-blocks.md)
 - [A full send buffer dropped the gateway's own response or `close_notify`](bug-full-send-buffer-drops-rejection.md)
@@ -263,6 +267,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A gateway that was cut off from control missed a promotion](bug-gateway-misses-promotion.md)
 - [A gateway that was cut off from control lost its clients if it missed a redirect of 2 s](bug-gateway-misses-redirect.md)
 - [A live gateway was expired or replaced while its holder could not answer control](bug-gateway-removed-without-holders-answer.md)
+- [A timer that a goroutine of `HandleActivate` set counted as lost](bug-go-activated-goroutine-timer.md)
 - [A Go move lost the replies in a channel whose writer waits for a ticker](bug-go-batch-writer-loses-replies.md)
 - [A move of 64 or more Go clients with busy workers lost their requests](bug-go-busy-workers-lose-requests.md)
 - [A Go rate limiter, free list or `ready` channel refused moves, and SIGTERM reset all clients](bug-go-channel-idioms-refuse-moves.md)
@@ -275,19 +280,23 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A forced Go move crashed the holder if a handler was writing to a map](bug-go-forced-move-crashes-holder.md)
 - [A forced Go move dropped a timer without a reset, and an expired timer of `HandleActivate` hid a lost one](bug-go-forced-move-drops-timer.md)
 - [A forced Go move interrupted handlers that were about to finish](bug-go-forced-move-interrupts-young-handlers.md)
+- [A forced Go move missed some locked mutexes, and a surviving client saw half of a change](bug-go-forced-move-misses-mutexes.md)
 - [SIGTERM reset an undeclared Go variable, and kept every client connected](bug-go-forced-move-resets-variable-silently.md)
 - [A forced Go move silently carried half of an interrupted handler's change](bug-go-forced-move-splits-critical-section.md)
 - [A Go move lost a departed client's goroutine, or one that began in the drain](bug-go-goroutine-is-lost.md)
 - [A hold hid a Go server's socket feed](bug-go-hold-hides-feed.md)
 - [A Go hub that `HandleActivate` starts cost every client in a move](bug-go-hub-resets-clients.md)
+- [The idle timer of one hung Go connection made a forced move reset all clients](bug-go-hub-timer-resets-all-clients.md)
 - [One client's incomplete requests cost a Go server its state at SIGTERM](bug-go-incomplete-requests-block-moves.md)
 - [A Go service handled the input of clients that it had closed or refused](bug-go-input-after-close.md)
 - [A Go move dropped the fields beside an embedded `time.Time`](bug-go-marshaler-drops-fields.md)
 - [A Go move forked a pointer that a value with `MarshalBinary` shared](bug-go-marshaler-forks-shared-pointer.md)
 - [An oversized request left a Go handler blocked in `Read`](bug-go-oversized-request-leaks-handler.md)
+- [A Go constant with thousands of pointer keys made every move time out](bug-go-pointer-keys-exceed-freeze-timeout.md)
 - [A Go move turned a pointer to a package's constant or time zone into a pointer to a copy](bug-go-pointer-to-constant-becomes-copy.md)
 - [A move handed the input of a refused or closed QUIC connection to a Go service](bug-go-refused-session-passes-move.md)
 - [A Go long poll lost its message in a move, and later handlers overtook it](bug-go-restartable-wait.md)
+- [A shared pool of buffers counted as a Go connection's unsent replies](bug-go-shared-pool-counts-as-replies.md)
 - [A Go move replaced a time's zone by its offset](bug-go-time-loses-zone.md)
 - [A Go move silently reverted map values, late changes and variables named like caches](bug-go-variables-are-lost.md)
 - [Go's `Write` succeeded for ever after a client's `STOP_SENDING`](bug-go-write-after-stop-sending.md)
@@ -387,6 +396,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A leader that paused repeatedly never replaced a dead host](bug-pausing-leader-blocked-takeover.md)
 - [The reshuffle policy deployed an overwritten module without a canary](bug-policy-deploys-replaced-module.md)
 - [A policy that readdresses never changes a replica's address](bug-policy-keeps-replica-address.md)
+- [A policy move that waits for the replica's lock fails an evacuation and delays a terminating holder](bug-policy-move-blocks-evacuation.md)
 - [The reshuffle policy moved services onto a host that was about to power off](bug-policy-moves-onto-stopped-host.md)
 - [The policy discarded a replica that it could not replace](bug-policy-releases-irreplaceable-replica.md)
 - [A new service kept its address for almost two intervals of the policy](bug-policy-skips-new-services.md)
@@ -414,6 +424,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A Redis message that `wait_for` returned could be lost in a move](bug-python-subscription-wait-for.md)
 - [An error in a `TaskGroup` left a Python request without an answer](bug-python-task-group-error.md)
 - [A quarantine of the only remaining host delayed a takeover by up to 10 minutes](bug-quarantine-blocked-takeover.md)
+- [Queued broadcasts lengthen a move's pause](bug-queued-broadcasts-lengthen-pause.md)
 - [A queued rollout took a service back from a newer revision](bug-queued-rollout-reverts.md)
 - [A QUIC close code was not sent while the congestion window was full](bug-quic-close-code-lost.md)
 - [Datagrams starved the streams of a congested QUIC connection](bug-quic-datagrams-starved-streams.md)
@@ -480,6 +491,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A gateway gave up acknowledged input at `shutdown_ms`](bug-shutdown-hides-lost-input.md)
 - [`agent --stop-instances` exited with 0 after it had lost services](bug-shutdown-hides-lost-service.md)
 - [`agent --stop-instances` left behind an instance that survived its one signal](bug-shutdown-misses-late-holder.md)
+- [`agent --stop-instances` exits with 0 if a holder dies before it gets SIGTERM](bug-shutdown-misses-loss-before-signal.md)
 - [A shutdown lost the services that waited for a move budget](bug-shutdown-outlasts-budget.md)
 - [A shutdown lost most services whose starts competed for a core or a disk](bug-shutdown-overloads-target-host.md)
 - [SIGTERM reset a pooled request that the gateway had just passed on](bug-shutdown-resets-pooled-request.md)
