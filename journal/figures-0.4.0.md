@@ -23,6 +23,8 @@ newer build's generator. All 36 runs were valid, passed every gate and had no wr
   The ranges overlap, and other commits lie between them. `one-machine-all-failures` ran before that change.
 - The gateways' CPU time for each message did not change: 23.4 against 23.5 µs in `production`, and 22.4 against 23.0 with lost gateways.
 - A recovery is infinite if over 1% of the affected clients had no replacement connection that was served by the end of the run. That happens on both
-  builds where gateways are killed for good. We did not trace it.
+  builds where gateways are killed for good. The cause is the workload's clients. In a traced run with 4,000 connections and one of four gateways
+  killed, all 36 such clients used QUIC, and none had dialed again. A dead gateway sends a QUIC client nothing, and these clients give up only on an unanswered echo
+  request. By the profiles' rates, about 9% send none in the remaining 40 s; 11% were seen. Each of the 952 clients that dialed was served within 92 ms.
 - **The two workloads that failed on many machines pass at a tenth of their size, on 0.3.0 too.** So these runs do not show that
   [those failures](fleet-runs.md) are fixed. Loopback has neither the lossy network nor the contended hosts that accompanied them. Larger sizes were not tried.
