@@ -10,8 +10,7 @@ Control then took all of them for hung, because each holder had once started in 
 start time by the number of starts on the target's host.
 
 **Cost.** A large host's shutdown takes up to four times as long. Several hung targets of slow programs on one host are not retried.
-If something else signals many holders at once, their targets still start together. Control cannot tell starts that compete from starts
-that wait, which need the concurrency.
+If something else signals many holders at once, [control limits their starts](bug-simultaneous-signals-overload-target.md).
 
 **Failed attempt.** Limiting those targets to twice a host's budget saved 8 of 24 such services, but lost 8 of the 40 in
 `no_budget_outlasts_a_terminating_holder`, probably because the last batch was taken for hung.

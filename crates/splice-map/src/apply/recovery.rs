@@ -61,6 +61,8 @@ pub enum RecoveryStep {
     RecordFinish { service_id: ServiceId, generation: Generation },
     /// Exempts the key that has restored a backup from the wait for revocations.
     AdmitRestoringKey { key_id: String },
+    /// Starts a second instance on `host` for a terminating holder whose target of `epoch` is late.
+    LaunchSpareTarget { service_id: ServiceId, epoch: Epoch, host: String },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -182,6 +184,13 @@ impl RouteMap {
             RecoveryStep::ProbeHost { service_id, host } => {
                 if self.accepts_instance(&host) {
                     self.update_service(service_id, |it, cluster| it.launch_probe(&host, cluster));
+                }
+            }
+            RecoveryStep::LaunchSpareTarget { service_id, epoch, host } => {
+                if self.accepts_instance(&host) {
+                    self.update_service(service_id, |service, cluster| {
+                        service.launch_spare_target(epoch, &host, cluster)
+                    });
                 }
             }
             RecoveryStep::RecordFinish { service_id, generation } => {

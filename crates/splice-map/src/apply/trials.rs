@@ -82,7 +82,9 @@ impl RouteMap {
                 && it.pid.is_none()
         })?;
         let build = Build { program_digest, ..instance.build };
-        let attempt = (service.get_active_move().filter(|_| !service.is_any_replica(instance_id)))
+        let is_target =
+            !service.is_any_replica(instance_id) && !service.is_spare_target(instance_id);
+        let attempt = (service.get_active_move().filter(|_| is_target))
             .map(|record| (record.id(), self.choose_withdrawal(service, record, build)));
         let will_start = !service.is_any_replica(instance_id)
             && matches!(attempt, None | Some((_, None | Some(Withdrawal::AwaitBatch))));

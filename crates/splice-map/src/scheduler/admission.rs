@@ -18,7 +18,7 @@ use super::{
     reservations::Reservations,
 };
 use crate::{
-    Decision, ReplicaStep,
+    Decision, RecoveryStep, ReplicaStep,
     query::describe_queue_wait,
     service::{MoveRecord, Position, ServiceRecord, TrialSubject},
 };
@@ -34,7 +34,7 @@ const MIN_QUEUE_TIMEOUT_TO_PACING_RATIO: u64 = 3;
 const MAX_RATE_PERCENT: u64 = 125;
 /// A move of the policy waits this long for room on another host, or a quarter of a short interval.
 const POLICY_TARGET_TIMEOUT_MS: u64 = 5_000;
-/// After this wait, the move of a terminating holder exceeds every budget.
+/// After this wait, the move of a terminating holder may exceed the budgets.
 const MAX_TERMINATING_WAIT_MS: u64 = 2_000;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
@@ -91,6 +91,7 @@ pub(super) fn plan_admissions(
         |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
+        admission.plan_spare_targets();
         admission.scan_queued_moves(&admitted);
         if admitted.is_empty() {
             admission.evict_blocking_replica();
@@ -171,6 +172,18 @@ impl<'a> MovePlanner<'a, '_> {
             self.capacity.set_budgets_ignored(true);
             self.admit_moves(max_blocked_count, Some(&is_overdue));
             self.capacity.set_budgets_ignored(false);
+        }
+    }
+
+    fn plan_spare_targets(&mut self) {
+        for service in self.observation.map.iter_in_transition() {
+            if let Some(target) = service.get_unhedged_target()
+                && let Some(host) = self.capacity.reserve_spare_target(service)
+            {
+                let (service_id, epoch) = (service.id(), target.first_placement.epoch);
+                let step = RecoveryStep::LaunchSpareTarget { service_id, epoch, host: host.into() };
+                self.decisions.push(step.into());
+            }
         }
     }
 

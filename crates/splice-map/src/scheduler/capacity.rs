@@ -1,6 +1,8 @@
 //! The use of every budget during one plan, and the choice of target hosts.
 
 mod replicas;
+mod spare_targets;
+mod terminations;
 
 use std::collections::BTreeSet;
 
@@ -9,6 +11,7 @@ use rustc_hash::FxHashMap;
 use splice_api::{AddressPool, MoveMode, MovePhase, OperationId};
 use splice_proto::id::MapVersion;
 
+use self::terminations::TerminationStarts;
 use super::Observation;
 use crate::service::{MoveRecord, ServiceRecord};
 
@@ -118,6 +121,9 @@ struct HostUsage<'a> {
     incoming_count: u32,
     /// The part of `incoming_count` that has exceeded [`STALLED_LAUNCH_MS`].
     stalled_launch_count: u32,
+    /// The spare targets among `incoming_count`.
+    spare_count: u32,
+    termination_starts: TerminationStarts,
     outgoing_count: u32,
     transfer_bytes: u64,
     available_memory_bytes: u64,
@@ -175,6 +181,9 @@ impl<'a> Capacity<'a> {
                     0,
                 );
             }
+            if let Some(spare) = service.get_spare_target() {
+                capacity.charge_spare_target(&spare.host);
+            }
             for record in service.iter_moves(MovePhase::Retiring) {
                 capacity.retiring_operations.extend(record.status.operation_id);
             }
@@ -191,9 +200,12 @@ impl<'a> Capacity<'a> {
         }
     }
 
-    /// Sets whether moves may exceed the budgets. The hosts' resources still limit them.
+    /// Sets whether moves may exceed the budgets. The hosts' resources and start rates still limit them.
     pub fn set_budgets_ignored(&mut self, should_ignore: bool) {
         self.ignores_budgets = should_ignore;
+        if should_ignore {
+            self.update_termination_limits();
+        }
         self.rank_candidates();
     }
 
@@ -343,6 +355,8 @@ impl<'a> Capacity<'a> {
                 supports_replicas: load.release.is_some(),
                 incoming_count: 0,
                 stalled_launch_count: 0,
+                spare_count: 0,
+                termination_starts: TerminationStarts::default(),
                 outgoing_count: 0,
                 transfer_bytes: 0,
                 available_memory_bytes: load.available_memory_bytes.unwrap_or(u64::MAX),
@@ -400,8 +414,9 @@ impl<'a> Capacity<'a> {
         self.check_resources(host, state_bytes)?;
         let ignored_count =
             if self.counts_stalled_launches { 0 } else { host.stalled_launch_count };
-        self.check_budget(
-            host.incoming_count - ignored_count < max_moves,
+        require(
+            host.incoming_count - ignored_count < max_moves
+                || self.ignores_budgets && host.termination_starts.is_below_limit(),
             Blocker::HostBudget(host.name),
         )?;
         self.check_transfer(host, state_bytes)
@@ -456,6 +471,7 @@ impl<'a> Capacity<'a> {
         let weight = target_host.map_or(0, |_| self.observation.get_service_weight(service.id()));
         self.charge_departure(service, state_bytes, weight);
         if let Some(target_host) = target_host {
+            self.charge_termination_start(service, target_host);
             self.charge_arrival(target_host, state_bytes, weight);
         }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use splice_api::{DEFAULT_TERMINATION_TIMEOUT, Directive, MovePhase};
+use splice_api::MovePhase;
 use splice_proto::id::MapVersion;
 
 use super::Observation;
@@ -12,13 +12,6 @@ use crate::{
     Decision, RecoveryStep,
     service::{MoveRecord, ServiceRecord},
 };
-
-/// The last retry of a terminating holder may start this much slower than the holder did.
-const RETRY_START_MARGIN_MS: u64 = 6_000;
-/// A target that starts this much slower than the holder did may be hung.
-const HUNG_START_MARGIN_MS: u64 = 3_000;
-/// The time that a terminating holder needs after the start of its target.
-const HANDOVER_DURATION_MS: u64 = 1_000;
 
 impl Observation<'_> {
     /// Records changes in the liveness of hosts.
@@ -143,47 +136,13 @@ impl Observation<'_> {
         Some(Decision::AbandonTarget { service_id: service.id(), epoch, reason })
     }
 
-    /// Returns why the shutdown of its own host or of the holder cannot wait for a starting target.
+    /// Returns why the shutdown of its host cannot wait for a starting target.
     fn find_shutdown_conflict(&self, service: &ServiceRecord) -> Option<String> {
         let target =
             service.get_successor().filter(|it| service.has_agent() && it.pid.is_none())?;
         let host = &target.host;
-        if self.get_host_load(host).is_some_and(|load| load.is_stopping_instances) {
-            return Some(format!("host {host} is stopping its instances"));
-        }
-        let departure =
-            service.moves.iter().find(|it| it.is_terminating() && it.status.outcome.is_none())?;
-        let exit_at_ms =
-            departure.status.requested_at_ms + DEFAULT_TERMINATION_TIMEOUT.as_millis() as u64;
-        // A slow target keeps its chance for as long as possible, and for good if no retry fits.
-        let start_ms = service.get_holder()?.start_duration_ms?;
-        let retry_at_ms = exit_at_ms.saturating_sub(start_ms + RETRY_START_MARGIN_MS);
-        let last_retry_at_ms = exit_at_ms.saturating_sub(start_ms + HANDOVER_DURATION_MS);
-        let elapsed_ms = self.now_ms.saturating_sub(target.launched_at_ms);
-        let is_hung = target.launched_at_ms < retry_at_ms
-            && (retry_at_ms..last_retry_at_ms).contains(&self.now_ms)
-            && self.has_elapsed(
-                target.launched_at_ms,
-                start_ms * self.count_competing_starts(host) + HUNG_START_MARGIN_MS,
-            );
-        is_hung.then(|| {
-            format!(
-                "the instance on host {host} was not ready in {elapsed_ms} ms, and the holder got \
-                 SIGTERM"
-            )
-        })
-    }
-
-    /// Counts the instances on `host` that are starting, or have just started. They may share a core
-    /// or a disk, which slows each start by that factor.
-    fn count_competing_starts(&self, host: &str) -> u64 {
-        let instance_ids = self.map.index.host_instances.get(host).into_iter().flatten();
-        let instances = instance_ids.filter_map(|&id| self.map.find_instance(id));
-        let competitors = instances.filter(|(_, it)| match it.start_duration_ms {
-            Some(start_ms) => self.is_recent(it.launched_at_ms + start_ms, HUNG_START_MARGIN_MS),
-            None => it.pid.is_none() && it.directive == Directive::Run,
-        });
-        competitors.count() as u64
+        (self.get_host_load(host)?.is_stopping_instances)
+            .then(|| format!("host {host} is stopping its instances"))
     }
 
     /// Returns whether neither the source of `record` nor its agent has been heard for as long as a

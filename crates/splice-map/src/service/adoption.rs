@@ -242,6 +242,7 @@ impl ServiceRecord {
     ) -> Option<()> {
         let previous_instances = std::mem::take(&mut self.instances);
         self.moves.clear();
+        self.recovery.spare_target_id = None;
         self.route = Route { pending: None, ..route.clone() };
         let holder = route.holder?;
         self.holder_epoch = holder.epoch;

@@ -1,7 +1,7 @@
 //! The move that replaces one particular holder: after its SIGTERM, or because it is unreachable.
 
 use serde::{Deserialize, Serialize};
-use splice_api::{MoveMode, MoveRequest};
+use splice_api::{DEFAULT_TERMINATION_TIMEOUT, MoveMode, MoveRequest};
 use splice_proto::id::InstanceId;
 
 use super::{MoveRecord, MoveSchedule, ServiceRecord};
@@ -19,9 +19,21 @@ impl MoveRecord {
     pub fn is_terminating(&self) -> bool {
         self.departure.is_some_and(|departure| departure.is_terminating)
     }
+
+    /// Returns when a terminating holder exits, if it has the default termination timeout.
+    pub fn get_termination_deadline_ms(&self) -> u64 {
+        self.status.requested_at_ms + DEFAULT_TERMINATION_TIMEOUT.as_millis() as u64
+    }
 }
 
 impl ServiceRecord {
+    /// Returns the move that the holder has requested after its SIGTERM.
+    pub fn get_terminating_move(&self) -> Option<&MoveRecord> {
+        self.moves.iter().find(|record| {
+            record.departure.is_some_and(|it| it.is_terminating && self.is_holder(it.instance_id))
+        })
+    }
+
     /// Queues a move of the holder to a new process, unless it has requested one. Any other move
     /// may be blocked or cancelled, so it is no substitute.
     pub fn ensure_move_requested(

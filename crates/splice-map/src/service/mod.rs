@@ -12,6 +12,7 @@ mod redirects;
 mod replica;
 mod reports;
 mod revisions;
+mod spare_target;
 mod takeover;
 mod trial;
 
@@ -56,7 +57,8 @@ pub(crate) struct ServiceRecord {
     /// The highest epoch and generation that may have been issued.
     pub last_epoch: Epoch,
     pub last_generation: Generation,
-    /// Every process that may exist. Only the holder, its successor and their replicas have `Directive::Run`.
+    /// Every process that may exist. Only the holder, its successor, their replicas, a probe and a spare
+    /// target have `Directive::Run`.
     pub instances: Vec<InstanceRecord>,
     /// The unfinished moves. At most one is starting or granted.
     pub moves: Vec<MoveRecord>,
@@ -181,6 +183,7 @@ impl ServiceRecord {
             instance.directive == Directive::Run
                 && !self.is_holder(instance.id())
                 && self.recovery.probe_id != Some(instance.id())
+                && !self.is_spare_target(instance.id())
                 && !self.is_any_replica(instance.id())
         })
     }
@@ -239,6 +242,7 @@ impl ServiceRecord {
     /// Takes the transitions that follow from the record alone. It runs after every change.
     pub fn reconcile(&mut self, cluster: &mut Cluster) {
         self.advance_takeover(cluster);
+        self.advance_spare_target(cluster);
         self.advance_replication(cluster);
         self.advance_evacuations(cluster);
         self.finish_settled_moves(cluster);

@@ -95,6 +95,10 @@ impl MoveRecord {
         matches!(self.status.phase, MovePhase::Starting | MovePhase::Granted)
     }
 
+    pub fn has_attempts_left(&self) -> bool {
+        self.status.attempt_count < self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS)
+    }
+
     /// Returns whether an attempt has failed, and only one more is allowed.
     pub fn is_last_retry(&self) -> bool {
         let max_attempts = self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
@@ -471,8 +475,7 @@ impl ServiceRecord {
         let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
         let attempt_count = record.status.attempt_count;
         let is_refused = !is_retryable && attempt.target_failure.is_none();
-        let has_attempts =
-            attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        let has_attempts = record.has_attempts_left();
         // The policy exists to change addresses, which a service that cannot move can still do.
         let should_readdress = can_readdress
             && (is_refused || !has_attempts && cluster.is_version_4())

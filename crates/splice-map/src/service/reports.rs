@@ -221,6 +221,9 @@ impl ServiceRecord {
     }
 
     fn handle_ready(&mut self, instance_id: InstanceId, pid: u32, cluster: &mut Cluster) {
+        if self.is_spare_target(instance_id) {
+            self.switch_to_spare_target(cluster);
+        }
         let instance = self.get_instance_mut(instance_id);
         let Some(instance) = instance.filter(|instance| instance.pid.is_none()) else { return };
         instance.pid = Some(pid);

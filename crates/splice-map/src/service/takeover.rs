@@ -51,6 +51,9 @@ pub(crate) struct Recovery {
     /// The instance that tests a quarantined host while the holder is missing. It never activates.
     #[serde(with = "As::<Since4>")]
     pub probe_id: Option<InstanceId>,
+    /// The spare target of the current attempt. It stays after an exit, so that each attempt has one.
+    #[serde(with = "As::<Since4>")]
+    pub spare_target_id: Option<InstanceId>,
 }
 
 /// Why a holder that is not fenced does not serve.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 use splice_api::*;
-use splice_map::{Command, RouteMap, SchedulerConfig};
+use splice_map::{Command, RecoveryStep, RouteMap, SchedulerConfig};
 use splice_proto::{
     id::{Epoch, Generation, InstanceId, MapVersion, MoveId, ServiceId},
     route::{Placement, Route},
@@ -56,6 +56,7 @@ struct Simulation {
     gateways: BTreeMap<&'static str, GatewayState>,
     reports_in_flight: Vec<Command>,
     has_replicas: bool,
+    has_terminations: bool,
     seeded_bug: Option<SeededBug>,
 }
 
@@ -76,13 +77,25 @@ impl Simulation {
         fleet.replica = RouteMap::decode_snapshot(&fleet.map.encode_snapshot()).ok();
         let (processes, gateways, reports_in_flight) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { fleet, random, processes, gateways, reports_in_flight, has_replicas, seeded_bug }
+        Self {
+            fleet,
+            random,
+            processes,
+            gateways,
+            reports_in_flight,
+            has_replicas,
+            has_terminations: false,
+            seeded_bug,
+        }
     }
 
     /// Returns the number of failovers.
     fn run(mut self) -> Result<u64, String> {
         for _ in 0..400 {
             self.inject_event();
+            if self.has_terminations {
+                self.inject_termination();
+            }
             self.step()?;
         }
         self.fleet.silence_nodes(&[]);
@@ -142,6 +155,20 @@ impl Simulation {
             _ => return,
         };
         let _ = self.fleet.apply(command);
+    }
+
+    /// Lets a holder get SIGTERM, and starts a spare target without the scheduler's delay.
+    fn inject_termination(&mut self) {
+        for Service { service_id, holder, move_id, .. } in self.fleet.map.list_services() {
+            if let Some(holder) = holder.filter(|_| self.random.random_bool(0.03)) {
+                self.send_report(holder.instance_id, InstanceReport::MoveRequested);
+            }
+            if let Some(epoch) = move_id.and_then(|id| self.fleet.get_move(id).epoch) {
+                let host = HOSTS.choose(&mut self.random).unwrap().to_string();
+                let step = RecoveryStep::LaunchSpareTarget { service_id, epoch, host };
+                self.fleet.apply(step.into()).unwrap();
+            }
+        }
     }
 
     fn crash_instance(&mut self) {
@@ -388,6 +415,15 @@ fn invariants_hold_and_the_fleet_recovers() {
 fn invariants_hold_and_every_replica_is_rebuilt() {
     let failover_count = run_seeds(true);
     assert!(failover_count > 500, "only {failover_count} failovers");
+}
+
+#[test]
+fn invariants_hold_with_spare_targets() {
+    for seed in 0..100 {
+        let simulation = Simulation::new(seed, seed % 2 == 0, None);
+        let result = Simulation { has_terminations: true, ..simulation }.run();
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
 }
 
 #[test]

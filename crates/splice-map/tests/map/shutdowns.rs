@@ -43,6 +43,39 @@ impl Fleet {
         }
     }
 
+    /// Runs while the starts on each host share one resource, of which each needs `work_ms`.
+    fn run_with_competing_starts(&mut self, duration_ms: u64, work_ms: u64) {
+        let mut progress_ms = BTreeMap::<_, f64>::new();
+        let is_starting = |it: &AgentInstance| it.pid.is_none() && it.directive == Directive::Run;
+        for _ in 0..duration_ms / TICK_MS {
+            self.tick();
+            let instances = self.list_instances();
+            for (host, it) in &instances {
+                let count =
+                    instances.iter().filter(|(at, it)| at == host && is_starting(it)).count();
+                let done_ms = progress_ms.entry(it.instance_id).or_default();
+                *done_ms += TICK_MS as f64 / count.max(1) as f64;
+                if !is_starting(it) || *done_ms >= work_ms as f64 {
+                    self.step_instance(host, it);
+                }
+            }
+        }
+    }
+
+    /// Returns two hosts, and `count` holders on h0 that each started in `start_ms` and got SIGTERM.
+    fn with_terminating_holders(count: usize, start_ms: u64) -> Self {
+        let mut fleet = Self::with_hosts(2, SchedulerConfig::default());
+        for index in 0..count {
+            let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
+            let host = Some("h0".to_owned());
+            fleet.apply(Command::CreateService(ServiceSpec { host, ..spec })).unwrap();
+            fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
+        }
+        assert_eq!(fleet.count_holders_on("h0"), count);
+        (0..count).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
+        fleet
+    }
+
     fn set_shutdown_state(&mut self, host: &str, is_stopping_instances: bool) {
         let load =
             AgentHeartbeat { is_stopping_instances, expects_power_off: true, ..Default::default() };
@@ -133,7 +166,9 @@ fn terminating_holder_ends_no_move_of_another_service() {
 
 #[test]
 fn hung_target_of_a_terminating_holder_is_replaced_in_time() {
-    for (start_ms, is_move_in_flight) in [(0, false), (0, true), (7_000, false), (7_000, true)] {
+    for (start_ms, is_move_in_flight) in
+        [0, 7_000, 12_000, 19_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
         fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
         fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
@@ -162,12 +197,17 @@ fn terminating_holder_avoids_the_host_on_which_another_move_hung() {
     fleet.tick();
     fleet.terminate_holder("s0");
     fleet.tick_for(20_000);
+    let mut instances = fleet.list_instances().into_iter();
+    let (_, spare) = instances.find(|(host, it)| host == "h2" && it.pid.is_none()).unwrap();
+    fleet.report(spare.instance_id, InstanceReport::Ready { pid: 1 });
     assert_eq!(fleet.get_service("s0").target.unwrap().host, "h2");
 }
 
 #[test]
 fn slow_target_of_a_terminating_holder_is_kept() {
-    for (first_start_ms, start_ms) in [(0, 17_000), (9_000, 11_000), (15_000, 23_000)] {
+    for (first_start_ms, start_ms) in
+        [(0, 17_000), (0, 20_000), (0, 23_000), (9_000, 11_000), (9_000, 23_000), (15_000, 23_000)]
+    {
         let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
         fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
         fleet.run_with_slow_starts(first_start_ms + 500, |_| first_start_ms);
@@ -175,23 +215,81 @@ fn slow_target_of_a_terminating_holder_is_kept() {
         fleet.terminate_holder("s0");
         fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| start_ms);
         assert_eq!(fleet.count_holders_on(&source_host), 0, "{first_start_ms} {start_ms}");
+        assert_eq!(fleet.list_instances().len(), 1);
+    }
+}
+
+#[test]
+fn spare_target_replaces_a_target_that_exits() {
+    let mut fleet = Fleet::with_service();
+    fleet.terminate_holder("s0");
+    fleet.tick_for(20_000);
+    let target = fleet.get_service("s0").target.unwrap();
+    let (_, spare) = (fleet.list_instances().into_iter())
+        .find(|(host, it)| it.pid.is_none() && *host != target.host)
+        .unwrap();
+    fleet.report_exit(target.instance_id);
+    fleet.run_until_idle();
+    assert_eq!(fleet.get_holder("s0").instance_id, spare.instance_id);
+}
+
+#[test]
+fn spare_target_that_exits_leaves_the_target_alone() {
+    let mut fleet = Fleet::with_service();
+    fleet.terminate_holder("s0");
+    fleet.tick_for(20_000);
+    let target = fleet.get_service("s0").target.unwrap();
+    let (_, spare) = (fleet.list_instances().into_iter())
+        .find(|(host, it)| it.pid.is_none() && *host != target.host)
+        .unwrap();
+    fleet.report_exit(spare.instance_id);
+    fleet.tick_for(2_000);
+    assert_eq!(fleet.list_instances().len(), 2);
+    fleet.run_until_idle();
+    assert_eq!(fleet.get_holder("s0").instance_id, target.instance_id);
+}
+
+#[test]
+fn host_on_which_every_start_hangs_loses_no_terminating_holder() {
+    for start_ms in [0, 3_000, 9_000] {
+        let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+        for index in 0..8 {
+            let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
+            let host = Some("h0".to_owned());
+            fleet.apply(Command::CreateService(ServiceSpec { host, ..spec })).unwrap();
+        }
+        fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
+        (0..8).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
+        fleet.tick();
+        let hung_ids: Vec<_> = (fleet.list_instances().into_iter())
+            .filter_map(|(host, it)| (host == "h1").then_some(it.instance_id))
+            .collect();
+        assert!(hung_ids.len() > 1);
+        let get_start_ms = |id| if hung_ids.contains(&id) { u64::MAX } else { start_ms };
+        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
+        assert_eq!(fleet.count_holders_on("h2"), 8, "{start_ms}");
     }
 }
 
 #[test]
 fn targets_that_compete_for_a_host_are_kept() {
-    let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
-    for index in 0..24 {
-        let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
-        let host = Some("h0".to_owned());
-        fleet.apply(Command::CreateService(ServiceSpec { host, ..spec })).unwrap();
-        fleet.run_with_slow_starts(1_500, |_| 1_000);
+    for (count, work_ms) in [(24, 900), (8, 2_500), (4, 5_500), (1, 20_000)] {
+        let mut fleet = Fleet::with_terminating_holders(count, work_ms);
+        fleet.run_with_competing_starts(TERMINATION_TIMEOUT_MS, work_ms);
+        assert_eq!(fleet.count_holders_on("h0"), 0, "{count} {work_ms}");
     }
-    assert_eq!(fleet.count_holders_on("h0"), 24);
-    (0..24).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
-    // The first 8 targets start in 20 s. The others, which are admitted 2 s later, do too.
-    fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| 20_000);
-    assert_eq!(fleet.count_holders_on("h0"), 0);
+}
+
+#[test]
+fn overloaded_host_starts_the_targets_that_fit_into_the_termination_timeout() {
+    for (count, work_ms, expected_count) in [(24, 1_400, 16), (16, 2_800, 8), (60, 500, 45)] {
+        for first_start_ms in [0, work_ms] {
+            let mut fleet = Fleet::with_terminating_holders(count, first_start_ms);
+            fleet.run_with_competing_starts(TERMINATION_TIMEOUT_MS, work_ms);
+            let moved_count = fleet.count_holders_on("h1");
+            assert!(moved_count >= expected_count, "{moved_count} of {count}, {first_start_ms}");
+        }
+    }
 }
 
 #[test]
