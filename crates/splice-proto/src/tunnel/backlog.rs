@@ -30,6 +30,15 @@ pub(super) struct Segment {
     is_linked: bool,
 }
 
+/// The buffers of one chain from `first` to `last`, inclusive.
+#[derive(Clone, Copy)]
+pub(super) struct ChainSpan<'a> {
+    pub first: &'a Arc<Buffer>,
+    pub last: &'a Arc<Buffer>,
+    /// The index of the first unsent byte of `first`.
+    pub start_index: usize,
+}
+
 /// Queued bytes. A broadcast shares one buffer, charged once, among all its recipients.
 ///
 /// Consecutive broadcasts form a chain, of which a backlog stores only the ends of each part that
@@ -55,9 +64,18 @@ impl Buffer {
         self.next.get().is_some()
     }
 
+    pub fn get_successor(&self) -> Option<&Arc<Self>> {
+        self.next.get()
+    }
+
+    /// Returns the memory of the chain up to and including this buffer.
+    fn get_end_offset(&self) -> usize {
+        self.chain_offset.load(Ordering::Relaxed) + self.reservation.size()
+    }
+
     /// Appends `next` to the chain that this buffer ends, if it fits and is in no other chain.
     pub fn link_successor(&self, next: &Arc<Self>) {
-        let offset = self.chain_offset.load(Ordering::Relaxed) + self.reservation.size();
+        let offset = self.get_end_offset();
         if offset + next.reservation.size() <= MAX_CHAIN_BYTES
             && !std::ptr::eq(self, &**next)
             && !next.has_successor()
@@ -133,6 +151,19 @@ impl Backlog {
         }
     }
 
+    /// Appends the next `buffer_count` buffers of the last buffer's chain, which end with `last`.
+    /// None may have grown since it was linked. Returns false, and does nothing, unless the last
+    /// segment is linked.
+    pub fn extend_chain(&mut self, last: &Arc<Buffer>, buffer_count: usize) -> bool {
+        let Some(segment) = self.segments.back_mut().filter(|it| it.is_linked) else {
+            return false;
+        };
+        let memory_bytes = last.get_end_offset() - segment.buffer.get_end_offset();
+        segment.buffer = Arc::clone(last);
+        self.record_pushed_bytes(memory_bytes - buffer_count * size_of::<Buffer>());
+        true
+    }
+
     pub fn get_last_buffer(&self) -> Option<&Arc<Buffer>> {
         self.segments.back().map(|last| &last.buffer)
     }
@@ -178,12 +209,29 @@ impl Backlog {
         })
     }
 
-    fn iter_segment(&self, index: usize) -> impl Iterator<Item = (&Arc<Buffer>, usize)> {
+    /// Iterates over the bytes of [`Self::iter_tail`]. A whole backlog has one span for each segment.
+    pub fn iter_tail_spans(&self, byte_count: usize) -> impl Iterator<Item = ChainSpan<'_>> {
+        let (segment_count, tail_bytes) =
+            if byte_count == self.size { (self.segments.len(), 0) } else { (0, byte_count) };
+        let tail = self.iter_tail(tail_bytes);
+        (0..segment_count)
+            .map(|index| self.get_span(index))
+            .chain(tail.map(|(first, start_index)| ChainSpan { first, last: first, start_index }))
+    }
+
+    fn get_span(&self, index: usize) -> ChainSpan<'_> {
         let Segment { buffer: last, start_index, is_linked } = &self.segments[index];
-        let first =
-            if *is_linked { self.segments[index - 1].buffer.next.get() } else { Some(last) };
-        std::iter::successors(first, |it| it.next.get().filter(|_| !Arc::ptr_eq(it, last)))
-            .map(|buffer| (buffer, *start_index as usize))
+        let first = match is_linked {
+            true => self.segments[index - 1].buffer.next.get().expect("the chain continues"),
+            false => last,
+        };
+        ChainSpan { first, last, start_index: *start_index as usize }
+    }
+
+    fn iter_segment(&self, index: usize) -> impl Iterator<Item = (&Arc<Buffer>, usize)> {
+        let ChainSpan { first, last, start_index } = self.get_span(index);
+        std::iter::successors(Some(first), |it| it.next.get().filter(|_| !Arc::ptr_eq(it, last)))
+            .map(move |buffer| (buffer, start_index))
     }
 
     /// Returns the first contiguous bytes.

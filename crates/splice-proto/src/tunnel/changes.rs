@@ -28,7 +28,7 @@ impl<T: Serialize> Tunnel<T> {
             })
             .collect();
         let backlogs = streams().filter_map(|(id, stream)| {
-            Some((id, stream?.backlog.as_ref()?.iter_tail(count_new_bytes(stream?))))
+            Some((id, stream?.backlog.as_ref()?.iter_tail_spans(count_new_bytes(stream?))))
         });
         let log_start = self.writer.log.start();
         let log_position = if is_first { log_start } else { self.writer.copied_end.max(log_start) };

@@ -8,7 +8,8 @@ use serde_bytes::Bytes;
 
 use super::{
     ReceivedBuffers, ReceivedLogs, SentBuffers, SentLogs, Side, Tunnel,
-    backlog::{Backlog, Buffer},
+    backlog::{Backlog, Buffer, ChainSpan},
+    buffer_runs::BufferRuns,
     log::Log,
     send::MIN_SHARED_BYTES,
     stream::Stream,
@@ -112,7 +113,7 @@ impl<T> Tunnel<T> {
 
     fn build_header(&self, copies: &SentBuffers, logs: &SentLogs) -> Header<'_> {
         let backlogs = self.streams.iter().filter_map(|(id, stream)| {
-            Some((*id, stream.backlog.as_ref()?.iter_tail(stream.backlog_bytes())))
+            Some((*id, stream.backlog.as_ref()?.iter_tail_spans(stream.backlog_bytes())))
         });
         self.build_partial_header(copies, logs.get_uncopied_position(self), backlogs)
     }
@@ -122,7 +123,7 @@ impl<T> Tunnel<T> {
         &'a self,
         copies: &SentBuffers,
         log_position: u64,
-        backlogs: impl Iterator<Item = (StreamId, impl Iterator<Item = (&'a Arc<Buffer>, usize)>)>,
+        backlogs: impl Iterator<Item = (StreamId, impl Iterator<Item = ChainSpan<'a>>)>,
     ) -> Header<'a> {
         let log = &self.writer.log;
         let mut header = Header {
@@ -140,11 +141,14 @@ impl<T> Tunnel<T> {
             overflowed: self.overflowed.clone(),
             wire_version: self.wire_version,
         };
-        let mut buffer_indexes = FxHashMap::default();
-        for (id, segments) in backlogs {
-            for (buffer, mut start_index) in segments {
-                let buffer_index = copies.find_index(buffer).unwrap_or_else(|| {
-                    *buffer_indexes.entry(Arc::as_ptr(buffer)).or_insert_with(|| {
+        let mut buffer_runs = BufferRuns::default();
+        for (id, mut spans) in backlogs {
+            let mut rest = None;
+            while let Some(span) = rest.or_else(|| spans.next()) {
+                let ChainSpan { first: buffer, mut start_index, .. } = span;
+                let buffer_indexes;
+                (buffer_indexes, rest) = buffer_runs.split_span(span, || {
+                    copies.find_index(buffer).unwrap_or_else(|| {
                         let is_shared = Arc::strong_count(buffer) > 1;
                         let omitted_bytes =
                             if is_shared { 0 } else { std::mem::take(&mut start_index) };
@@ -153,12 +157,14 @@ impl<T> Tunnel<T> {
                     })
                 });
                 match header.backlog_runs.last_mut().filter(|run| run.stream == id) {
-                    Some(run) if run.buffer_indexes.end == buffer_index && start_index == 0 => {
-                        run.buffer_indexes.end += 1;
+                    Some(run)
+                        if run.buffer_indexes.end == buffer_indexes.start && start_index == 0 =>
+                    {
+                        run.buffer_indexes.end = buffer_indexes.end;
                     }
                     _ => header.backlog_runs.push(SegmentRun {
                         stream: id,
-                        buffer_indexes: buffer_index..buffer_index + 1,
+                        buffer_indexes,
                         start_index,
                     }),
                 }
@@ -215,11 +221,14 @@ impl<T> Tunnel<T> {
     ) -> Result<(), CheckpointError> {
         let (pool, now) = (&self.settings.budget.backlogs, self.writer.now);
         let buffers: Vec<_> = buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
-        for SegmentRun { stream, buffer_indexes, mut start_index } in runs {
+        let get_buffer =
+            |index: usize| copies.0.get(index).or_else(|| buffers.get(index - copies.0.len()));
+        let mut buffer_runs = BufferRuns::default();
+        for SegmentRun { stream, mut buffer_indexes, mut start_index } in runs {
             let stream = self.streams.get_mut(&stream).ok_or(CheckpointError::Malformed)?;
             let is_single = buffer_indexes.len() == 1;
-            for index in buffer_indexes {
-                let buffer = (copies.0.get(index).or_else(|| buffers.get(index - copies.0.len())))
+            while let Some(index) = buffer_indexes.next() {
+                let buffer = get_buffer(index)
                     .filter(|buffer| start_index < buffer.bytes.len())
                     .ok_or(CheckpointError::Malformed)?;
                 let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, now));
@@ -230,6 +239,14 @@ impl<T> Tunnel<T> {
                 } else {
                     backlog.get_last_buffer().inspect(|last| last.link_successor(buffer));
                     backlog.push_buffer(Arc::clone(buffer), start_index);
+                    // An earlier backlog has linked and validated the buffers that this skips.
+                    let end_index = buffer_runs.find_run_end(buffer, index);
+                    let last_index = end_index.min(buffer_indexes.end - 1);
+                    if get_buffer(last_index)
+                        .is_some_and(|last| backlog.extend_chain(last, last_index - index))
+                    {
+                        buffer_indexes.start = last_index + 1;
+                    }
                 }
             }
         }

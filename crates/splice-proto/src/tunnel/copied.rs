@@ -5,10 +5,10 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde_bytes::Bytes;
 
-use super::{CheckpointError, Tunnel, backlog::Buffer, take_decoded};
+use super::{CheckpointError, Tunnel, backlog::Buffer, buffer_runs::BufferRuns, take_decoded};
 use crate::{budget::Pool, frame::append_encoded};
 
 /// The target may hold this many times a pool, because copies become obsolete.
@@ -32,12 +32,18 @@ impl SentBuffers {
     /// Selects the buffers of `tunnel` that have no copy, and returns their size in bytes.
     pub fn select_buffers<T>(&mut self, tunnel: &Tunnel<T>) -> usize {
         let backlogs = tunnel.streams.values().flat_map(|stream| &stream.backlog);
-        let (mut visited, mut size) = (FxHashSet::default(), 0);
-        for (buffer, _) in backlogs.flat_map(|backlog| backlog.iter_tail(backlog.size())) {
-            if self.find_index(buffer).is_none() && visited.insert(Arc::as_ptr(buffer)) {
-                self.selected.push_back(Arc::downgrade(buffer));
-                size += buffer.bytes.len();
-            }
+        let mut spans = backlogs.flat_map(|backlog| backlog.iter_tail_spans(backlog.size()));
+        let (mut buffer_runs, mut rest) = (BufferRuns::default(), None);
+        let (mut visited_count, mut size) = (0, 0);
+        while let Some(span) = rest.or_else(|| spans.next()) {
+            (_, rest) = buffer_runs.split_span(span, || {
+                if self.find_index(span.first).is_none() {
+                    self.selected.push_back(Arc::downgrade(span.first));
+                    size += span.first.bytes.len();
+                }
+                visited_count += 1;
+                visited_count
+            });
         }
         size
     }

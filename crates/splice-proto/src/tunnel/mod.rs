@@ -1,6 +1,7 @@
 //! All streams between one gateway and one service, as a resumable log in each direction.
 
 mod backlog;
+mod buffer_runs;
 mod changes;
 mod checkpoint;
 mod connection;

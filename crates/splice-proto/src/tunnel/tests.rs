@@ -176,3 +176,95 @@ fn burst_with_changing_recipients_fits_a_small_budget_also_after_a_checkpoint() 
         }
     }
 }
+
+fn create_tunnel_without_credit(ids: std::ops::Range<u64>) -> Tunnel<()> {
+    let mut tunnel = create_tunnel(&Arc::new(Settings::new(Budget::for_instance(256 << 20))));
+    for id in ids.map(StreamId) {
+        let directions = Directions { can_send: true, can_receive: true, has_bytes: true };
+        tunnel.streams.insert(id, Stream::new(directions, 0, Window::default()));
+    }
+    tunnel
+}
+
+#[test]
+fn checkpoint_visits_a_chain_once_for_all_its_recipients() {
+    const RECIPIENT_IDS: std::ops::Range<u64> = 10..510;
+    const MESSAGE_COUNT: usize = 2000;
+    let mut tunnel = create_tunnel_without_credit(RECIPIENT_IDS);
+    for sender in RECIPIENT_IDS.cycle().take(MESSAGE_COUNT) {
+        tunnel.broadcast_data(RECIPIENT_IDS.filter(|&id| id != sender).map(StreamId), &[0; 10]);
+    }
+    let backlogs = tunnel.streams.values().flat_map(|stream| &stream.backlog);
+    let mut spans = backlogs.flat_map(|backlog| backlog.iter_tail_spans(backlog.size()));
+    let (mut runs, mut rest) = (buffer_runs::BufferRuns::default(), None);
+    let (mut indexes, mut step_count) = (0.., 0);
+    while let Some(span) = rest.or_else(|| spans.next()) {
+        (_, rest) = runs.split_span(span, || indexes.next().unwrap());
+        step_count += 1;
+    }
+    let delivery_count = RECIPIENT_IDS.count() * MESSAGE_COUNT;
+    assert!(step_count < delivery_count / 20, "{step_count} steps for {delivery_count} deliveries");
+}
+
+#[test]
+fn random_backlogs_stay_exact_through_copy_rounds_and_checkpoints() {
+    const IDS: std::ops::Range<u64> = 10..22;
+    for seed in 0..100_u64 {
+        let mut random_state = seed;
+        let mut draw_index = |count: usize| {
+            random_state = random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (random_state >> 33) as usize % count
+        };
+        let mut tunnel = create_tunnel_without_credit(IDS);
+        let mut outputs = vec![VecDeque::<u8>::new(); IDS.end as usize];
+        let (now, mut recipients) = (tunnel.writer.now, Vec::from_iter(IDS));
+        for _ in 0..3 {
+            let settings = Arc::new(Settings::new(Budget::for_instance(256 << 20)));
+            let (mut sent, mut received) = (SentBuffers::default(), ReceivedBuffers::default());
+            for _ in 0..500 {
+                let id = IDS.start + draw_index(IDS.count()) as u64;
+                let message = Vec::from_iter((0..=draw_index(200)).map(|_| draw_index(256) as u8));
+                match draw_index(100) {
+                    0 if seed % 2 == 0 => {
+                        let mut record = Vec::new();
+                        sent.select_buffers(&tunnel);
+                        sent.write_buffers(&mut record, draw_index(20_000));
+                        received.read_buffers(&record, &settings.budget.backlogs).unwrap();
+                    }
+                    0..3 => {
+                        tunnel.send_data(StreamId(id), &message).unwrap();
+                        outputs[id as usize].extend(&message);
+                    }
+                    3..15 => {
+                        let backlog = &mut tunnel.streams.get_mut(&StreamId(id)).unwrap().backlog;
+                        for _ in 0..draw_index(1 + seed as usize) {
+                            let Some(it) = backlog else { break };
+                            let byte_count = it.front().len().min(1 + draw_index(1000));
+                            let expected = outputs[id as usize].drain(..byte_count);
+                            assert!(expected.eq(it.front()[..byte_count].iter().copied()));
+                            it.advance(byte_count, now);
+                            backlog.take_if(|it| it.size() == 0);
+                        }
+                    }
+                    15..35 => recipients = IDS.filter(|_| draw_index(8) > 0).collect(),
+                    _ => {
+                        tunnel.broadcast_data(recipients.iter().copied().map(StreamId), &message);
+                        recipients.iter().for_each(|&id| outputs[id as usize].extend(&message));
+                    }
+                }
+            }
+            let (mut checkpoint, mut logs) = (Vec::new(), ReceivedLogs::default());
+            tunnel.write_checkpoint(&sent, &SentLogs::default(), &mut checkpoint);
+            tunnel =
+                Tunnel::read_checkpoint(&mut &checkpoint[..], &received, &mut logs, &settings, now)
+                    .unwrap();
+            for id in IDS {
+                let stream = tunnel.streams.get(&StreamId(id)).unwrap();
+                assert_eq!(stream.backlog_bytes(), outputs[id as usize].len(), "seed {seed}");
+                let buffers = stream.backlog.iter().flat_map(|it| it.iter_tail(it.size()));
+                let bytes = buffers.flat_map(|(buffer, index)| &buffer.bytes[index..]);
+                assert!(bytes.eq(&outputs[id as usize]), "seed {seed}, stream {id}");
+            }
+        }
+    }
+}
