@@ -12,4 +12,5 @@ lost it only with more output, probably because it stopped the service a second 
 
 **Cost.** A hung child of such a service is killed 2 s later. A takeover's timeout is unchanged.
 
-**Test.** `test_finish_gives_handlers_their_time_before_the_stop_timeout`. The termination has none.
+**Test.** `test_finish_gives_handlers_their_time_before_the_stop_timeout` and
+`test_termination_gives_handlers_their_time_before_the_stop_timeout`.

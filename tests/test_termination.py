@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -39,6 +40,16 @@ class Match(Service):
     def handle_stop(self, reason): pathlib.Path(sys.argv[1]).write_text(f"{self.result} {reason}")
 run(Match)
 """
+HUNG_STOP_SERVICE = """
+import os, time
+from splice_sdk import Service, run
+class Match(Service):
+    def snapshot(self): return b""
+    def restore(self, snapshot): pass
+    def handle_data(self, stream, data): self.context.send(stream, b"%d\\n" % os.getpid())
+    def handle_stop(self, reason): time.sleep(600)
+run(Match)
+"""
 
 
 def test_finish_gives_handlers_their_time_before_the_stop_timeout(
@@ -54,6 +65,23 @@ def test_finish_gives_handlers_their_time_before_the_stop_timeout(
         assert client.recv(1) == b""
     wait_until(result_file.read_text, "handle_stop")
     assert result_file.read_text() == "closed finished"
+
+
+def test_termination_gives_handlers_their_time_before_the_stop_timeout(cluster: Cluster) -> None:
+    work_timeout_s, stop_timeout_ms = 2, 100
+    python = ["env", f"PYTHONPATH={REPOSITORY_ROOT / 'sdk/python/src'}", sys.executable]
+    options = ["--termination-timeout-ms=0", f"--stop-timeout-ms={stop_timeout_ms}"]
+    command = wrap_in_sidecar([*python, "-c", HUNG_STOP_SERVICE], *options)
+    port = cluster.create_service("hung-stop", "tcp", command=command)["tcp"]
+    address = (cluster.gateways[0].public_ip, port)
+    with socket.create_connection(address, TIMEOUT_S) as client, client.makefile("rb") as reader:
+        client.sendall(b"?")
+        child_pid = int(reader.readline())
+    sidecar_pid = cluster.get_holder("hung-stop")["pid"]
+    start_time = time.monotonic()
+    os.kill(sidecar_pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(child_pid), "the sidecar to kill its child")
+    assert time.monotonic() - start_time >= work_timeout_s + stop_timeout_ms / 1000
 
 
 def test_sigterm_to_the_process_group_moves_a_sidecar_service(cluster: Cluster) -> None:

@@ -69,7 +69,10 @@ def build_instruction(*instruction: Any, stream: int = INSTRUCTION_STREAM) -> Fr
 
 
 class FakeSidecar:
-    def __init__(self, connection: socket.socket, process: subprocess.Popen[bytes]) -> None:
+    def __init__(
+        self, connection: socket.socket, process: subprocess.Popen[bytes], command: list[str]
+    ) -> None:
+        self.command = command
         self.connection = connection
         self.process = process
         self.version = 0
@@ -149,7 +152,7 @@ def start_service(command: list[str], answers_http: bool = False) -> Iterator[Fa
         try:
             connection = stack.enter_context(listener.accept()[0])
             connection.settimeout(TIMEOUT_S)
-            sidecar = FakeSidecar(connection, process)
+            sidecar = FakeSidecar(connection, process, command)
             hello = sidecar.read_frame()
             highest_version, sidecar.flags = struct.unpack_from("<QQ", hello.payload + bytes(16))
             sidecar.version = min(MAX_VERSION, max(hello.id, highest_version))

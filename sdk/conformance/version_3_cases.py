@@ -1,7 +1,7 @@
 """Cases for Ping frames, move hooks and work that blocks a move."""
 
 from async_cases import DELAY_S, ECHO_REPLY, ECHO_REQUEST, HANG_S, build_delayed_send
-from fake_sidecar import FakeSidecar, Frame, build_instruction
+from fake_sidecar import FakeSidecar, Frame, build_instruction, start_service
 from fixtures import CLOSE_REASON, activate_service, build_json_event, build_snapshot, copy_ahead
 
 
@@ -62,7 +62,8 @@ def check_endless_handler_refuses_a_move_until_it_is_forced(sidecar: FakeSidecar
     assert b"5" in refusal.payload, refusal
     sidecar.send_frames(Frame("Resume"), Frame("Prepare", 1), Frame("Drain"))
     sidecar.expect_frames(Frame("Drained"))
-    sidecar.send_frames(build_delayed_send(7, DELAY_S / 20), Frame("Freeze"))
+    late_event = build_delayed_send(7, DELAY_S / 20)
+    sidecar.send_frames(late_event, Frame("Freeze"))
     frames = {sidecar.read_frame(), sidecar.read_frame()}
     delayed_reply = Frame("SendText", 7, b"delayed")
     if delayed_reply in frames:
@@ -71,9 +72,15 @@ def check_endless_handler_refuses_a_move_until_it_is_forced(sidecar: FakeSidecar
         sidecar.send_frames(Frame("Resume"))
     else:
         # A library may withhold input after a forced drain. The event then moves, or runs now.
-        [snapshot] = frames - {Frame("Interrupt", 5)}
-        assert snapshot.type == "Snapshot", frames
-        assert b"delayed" in snapshot.payload, snapshot
+        assert frames == {Frame("Interrupt", 5), build_snapshot(b"", [late_event])}, frames
+        with start_service(sidecar.command) as target:
+            # The sidecar splits that snapshot into the state and the events.
+            target.send_frames(Frame("Restore", 0, b""))
+            target.expect_frames(Frame("Restored"))
+            activate_service(target)
+            target.send_frames(late_event)
+            target.expect_frames(delayed_reply)
+            target.expect_silence()
         sidecar.send_frames(Frame("Resume"))
         sidecar.expect_frames(delayed_reply)
     sidecar.send_frames(build_json_event("Close", 5, CLOSE_REASON))
