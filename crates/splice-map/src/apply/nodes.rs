@@ -71,10 +71,12 @@ impl RouteMap {
 
     pub(super) fn remove_host(&mut self, name: &str, force: bool) -> Result<(), ApiError> {
         self.cluster.get_host(name)?;
-        // A source that only redirects outlasts its evacuation, and has no state to lose.
+        // A source that only redirects outlasts its evacuation, and has no state to lose. In a shared
+        // pool, another host could get the address that it still has.
+        let can_ignore = self.cluster.is_version_4() && !self.cluster.has_shared_pool(name);
         let instance_ids = self.index.host_instances.get(name).into_iter().flatten();
         let is_ignored = |id| {
-            self.cluster.is_version_4()
+            can_ignore
                 && self.find_instance(id).is_some_and(|(service, it)| service.is_past_source(it))
         };
         let instance_count = instance_ids.filter(|&&id| !is_ignored(id)).count();

@@ -112,7 +112,10 @@ impl RouteMap {
         let due_at_ms = compute_phase_time_ms(service_id, start_ms, policy.interval_ms);
         let delay_ms = due_at_ms.checked_sub(self.cluster.time_ms).filter(|&it| it > 0)?;
         let names = &policy.selection.services;
-        if !matches_filters(service, &policy.selection)
+        let is_cancelled = (self.cluster.operations.get(&operation_id))
+            .is_some_and(|round| round.finished_at_ms.is_some() && round.cancelled_count > 0);
+        if is_cancelled
+            || !matches_filters(service, &policy.selection)
             || !(names.is_empty() || names.contains(&service.spec.name))
             || service.moves.iter().any(|it| it.status.operation_id == Some(operation_id))
         {

@@ -63,6 +63,8 @@ pub enum RecoveryStep {
     AdmitRestoringKey { key_id: String },
     /// Starts a second instance on `host` for a terminating holder whose target of `epoch` is late.
     LaunchSpareTarget { service_id: ServiceId, epoch: Epoch, host: String },
+    /// Abandons the target of `epoch` without counting that as a failed start on its host.
+    WithdrawTarget { service_id: ServiceId, epoch: Epoch, reason: String },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -192,6 +194,11 @@ impl RouteMap {
                         service.launch_spare_target(epoch, &host, cluster)
                     });
                 }
+            }
+            RecoveryStep::WithdrawTarget { service_id, epoch, reason } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.withdraw_target(epoch, reason, cluster)
+                });
             }
             RecoveryStep::RecordFinish { service_id, generation } => {
                 self.update_service(service_id, |service, cluster| {

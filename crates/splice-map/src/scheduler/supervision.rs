@@ -104,8 +104,10 @@ impl Observation<'_> {
             }
             MovePhase::Starting => {
                 let host = &status.target.as_ref()?.host;
-                (self.find_start_failure(service, host, status.admitted_at_ms?))
-                    .or_else(|| self.find_shutdown_conflict(service))?
+                match self.find_start_failure(service, host, status.admitted_at_ms?) {
+                    Some(reason) => reason,
+                    None => return self.check_shutdown_conflict(service),
+                }
             }
             MovePhase::Granted if !service.route.pending?.cancel_requested => {
                 let timeout_ms = self.config.grant_timeout_ms;
@@ -136,13 +138,18 @@ impl Observation<'_> {
         Some(Decision::AbandonTarget { service_id: service.id(), epoch, reason })
     }
 
-    /// Returns why the shutdown of its host cannot wait for a starting target.
-    fn find_shutdown_conflict(&self, service: &ServiceRecord) -> Option<String> {
+    /// Gives up a starting instance whose host shuts down, before the SIGTERM makes its start fail.
+    fn check_shutdown_conflict(&self, service: &ServiceRecord) -> Option<Decision> {
         let target =
             service.get_successor().filter(|it| service.has_agent() && it.pid.is_none())?;
         let host = &target.host;
-        (self.get_host_load(host)?.is_stopping_instances)
-            .then(|| format!("host {host} is stopping its instances"))
+        self.get_host_load(host).filter(|load| load.is_stopping_instances)?;
+        let (service_id, epoch) = (service.id(), target.first_placement.epoch);
+        let reason = format!("host {host} is stopping its instances");
+        Some(match self.map.cluster.is_version_4() {
+            true => RecoveryStep::WithdrawTarget { service_id, epoch, reason }.into(),
+            false => Decision::AbandonTarget { service_id, epoch, reason },
+        })
     }
 
     /// Returns whether neither the source of `record` nor its agent has been heard for as long as a

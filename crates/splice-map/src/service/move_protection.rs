@@ -21,13 +21,29 @@ impl InstanceRecord {
 
 impl ServiceRecord {
     /// Returns whether a target of `record` that does not start may cost the replica. The cause may
-    /// be an outage in which no other replica starts either, so the policy readdresses instead,
+    /// be an outage in which no other replica starts either, so the policy and rebalancing keep it,
     /// unless the holder must leave its host.
     pub fn can_displace_replica(&self, record: &MoveRecord, cluster: &Cluster) -> bool {
         let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
-        record.request.mode == MoveMode::Move
-            && (operation.is_none_or(|it| it.kind != OperationKind::PolicyRound)
-                || self.must_holder_leave())
+        let is_automatic = operation.is_some_and(|it| {
+            matches!(it.kind, OperationKind::PolicyRound | OperationKind::Rebalance)
+        });
+        record.request.mode == MoveMode::Move && (!is_automatic || self.must_holder_leave())
+    }
+
+    /// Returns whether the replica is all that survives the holder's SIGTERM if no target starts.
+    pub(super) fn is_replica_last_resort(&self) -> bool {
+        self.get_terminating_move().is_some() && self.replication.is_in_sync()
+    }
+
+    /// Frees the lock or the capacity that a target needs and the replica has. A terminating holder
+    /// fails over instead, because its target may still not start.
+    pub(super) fn displace_replica(&mut self, cluster: &mut Cluster) {
+        if self.is_replica_last_resort() {
+            self.promote_replica("the holder got SIGTERM, and no target has started", cluster);
+        } else {
+            self.release_replica(cluster);
+        }
     }
 
     /// Returns whether the holder has got SIGTERM, or its host is being evacuated.

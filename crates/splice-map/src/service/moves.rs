@@ -205,8 +205,17 @@ impl ServiceRecord {
     ) -> Option<Placement> {
         let record = self.find_admissible_move(move_id, cluster)?;
         let (request, build) = (&record.request, self.plan_target_build(record));
-        let can_keep_replica = self.can_start_target_beside_replica(record, cluster);
+        let can_keep_replica =
+            self.can_start_target_beside_replica(record, cluster) || self.is_replica_last_resort();
         let source = self.route.holder?;
+        if let Location::Host(host) = location
+            && self.is_replica_last_resort()
+            && self.get_replica().is_some_and(|replica| replica.host == host)
+            && self.recovery.start_failure_hosts.iter().any(|failed_host| failed_host == host)
+        {
+            self.displace_replica(cluster);
+            return None;
+        }
         let target = match request.mode {
             MoveMode::Move => {
                 let target = self.add_instance(location, request.address, cluster)?;

@@ -19,10 +19,13 @@ impl Cluster {
     /// Returns whether `name` is cordoned and shares its pool. Its agent may stop next, which would
     /// leave an address on its interface that another host can get.
     pub fn is_leaving_shared_pool(&self, name: &str) -> bool {
+        self.hosts.get(name).is_some_and(|host| host.is_cordoned) && self.has_shared_pool(name)
+    }
+
+    pub fn has_shared_pool(&self, name: &str) -> bool {
         self.hosts.get(name).is_some_and(|host| {
             let pool = &host.registration.pool;
-            host.is_cordoned
-                && self.hosts.values().filter(|it| it.registration.pool == *pool).count() > 1
+            self.hosts.values().filter(|it| it.registration.pool == *pool).count() > 1
         })
     }
 }

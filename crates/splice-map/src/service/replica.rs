@@ -32,6 +32,8 @@ const STABLE_SYNC_MS: u64 = 1_000;
 /// The number of hosts with recent failures that the next replica avoids.
 const MAX_FAILED_HOSTS: usize = 8;
 const FAILOVER_REASON: &str = "the service failed over";
+/// Ends the reason of an instance that has reported `StopReason::Terminated`.
+const TERMINATION_REASON_SUFFIX: &str = " stopped: terminated";
 const FINISH_REASON: &str = "the service has finished";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -288,7 +290,7 @@ impl ServiceRecord {
                 if self.get_successor().is_some_and(|target| target.pid.is_none())
                     && self.replication.find_replica(epoch).is_some()
                 {
-                    self.release_replica(cluster);
+                    self.displace_replica(cluster);
                 }
             }
             ReplicaStep::LaunchNext { host } => {
@@ -314,7 +316,7 @@ impl ServiceRecord {
                 if self.get_admissible_move().is_some()
                     && self.replication.find_replica(epoch).is_some()
                 {
-                    self.release_replica(cluster);
+                    self.displace_replica(cluster);
                 }
             }
             ReplicaStep::Promote { epoch, reason } => {
@@ -507,13 +509,22 @@ impl ServiceRecord {
         Some(())
     }
 
-    /// Replaces a holder whose own process has exited, unless the last one did so too.
+    /// Replaces a holder whose own process has exited, unless the last one did so too. An exit after
+    /// SIGTERM does not count.
     pub(super) fn fail_over_after_exit(
         &mut self,
         reason: &str,
         cluster: &mut Cluster,
     ) -> Option<()> {
         let now_ms = cluster.time_ms;
+        // The move after a SIGTERM is missing between its abort and the holder's next request.
+        let is_terminated =
+            self.get_terminating_move().is_some() || reason.ends_with(TERMINATION_REASON_SUFFIX);
+        if cluster.is_version_4() && is_terminated {
+            self.promote_replica(reason, cluster)?;
+            self.fail_open_trial(reason, cluster);
+            return Some(());
+        }
         if cluster.is_version_4() && is_external_kill(reason) {
             let (killed_at_ms, length) = &mut self.replication.kill_series;
             let is_in_series = now_ms.abs_diff(*killed_at_ms) < KILL_SERIES_GAP_MS;

@@ -143,6 +143,11 @@ impl ServiceRecord {
                 self.recovery.start_failure_hosts.push(instance.host.clone());
             }
         }
+        self.withdraw_target(epoch, reason, cluster);
+    }
+
+    /// Does the same without blaming the host.
+    pub fn withdraw_target(&mut self, epoch: Epoch, reason: String, cluster: &mut Cluster) {
         if self.route.holder.is_some() {
             self.abandon_attempt(epoch, reason, cluster);
         } else if let Some(instance) = self.get_successor()

@@ -240,6 +240,19 @@ fn extended_redirect_does_not_prevent_the_removal_of_its_host() {
 }
 
 #[test]
+fn host_with_an_address_of_a_shared_pool_is_not_removed() {
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    for host in ["h0", "h1"] {
+        fleet.register_host(host, "10.0.0.1-10.0.0.20:7000").unwrap();
+    }
+    fleet.extend_redirect();
+    for host in ["h0", "h1"] {
+        let removal = Command::RemoveHost { name: host.to_owned(), force: false };
+        assert_eq!(fleet.apply(removal).unwrap_err().code, ErrorCode::Refused);
+    }
+}
+
+#[test]
 fn cordoned_host_keeps_no_address_of_a_shared_pool_for_a_redirect() {
     let mut fleet = Fleet::with_hosts(0, Default::default());
     for host in ["h0", "h1"] {

@@ -157,3 +157,21 @@ fn policy_keeps_a_replica_while_no_other_instance_can_start() {
         assert!(service.epoch > epoch, "{host_count} {mode:?} {is_hung}");
     }
 }
+
+#[test]
+fn new_service_does_not_reopen_a_cancelled_round() {
+    let mut fleet = Fleet::with_programs(5, None);
+    fleet.set_policy(600_000);
+    fleet.run_for(300);
+    let id = fleet.map.get_policy().operation_id.unwrap();
+    fleet.apply(Command::CancelOperation(id)).unwrap();
+    fleet.run_for(3_000);
+    let cancelled = fleet.map.get_operation(id).unwrap();
+    assert!(cancelled.finished_at_ms.is_some());
+    for index in 5..10 {
+        let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", 100 + index));
+        fleet.apply(Command::CreateService(spec)).unwrap();
+    }
+    fleet.run_for(1_000);
+    assert_eq!(fleet.map.get_operation(id).unwrap(), cancelled);
+}

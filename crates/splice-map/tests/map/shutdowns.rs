@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use splice_api::*;
-use splice_map::{Command, SchedulerConfig};
+use splice_map::{Command, Decision, Relocation, SchedulerConfig};
 use splice_proto::id::InstanceId;
 
 use crate::{fleet::*, revisions::*, rollouts::*};
@@ -451,4 +451,86 @@ fn policy_move_that_waits_for_the_replica_delays_no_sigterm_or_evacuation() {
             operation_id.is_none_or(|id| fleet.finish_operation(id, |_| false).has_succeeded())
         );
     }
+}
+
+/// Returns the ids of the holder and the replica of the new service s0.
+fn create_replicated_service(fleet: &mut Fleet, supports_move_protection: bool) -> [InstanceId; 2] {
+    let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    fleet.run_for(1_000);
+    let ids = [fleet.get_holder("s0").instance_id, fleet.get_service("s0").replicas[0].instance_id];
+    for instance_id in ids.into_iter().filter(|_| supports_move_protection) {
+        fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
+    }
+    ids
+}
+
+#[test]
+fn terminating_holder_fails_over_if_no_instance_can_start() {
+    for case in 0..8 {
+        let [is_hung, has_third_host, supports_move_protection] = [1, 2, 4].map(|it| case & it > 0);
+        let mut fleet = Fleet::with_hosts(2 + usize::from(has_third_host), Default::default());
+        let [holder_id, replica_id] =
+            create_replicated_service(&mut fleet, supports_move_protection);
+        for _ in 0..TERMINATION_TIMEOUT_MS / TICK_MS {
+            fleet.report(holder_id, InstanceReport::MoveRequested);
+            fleet.tick();
+            for (host, it) in fleet.list_instances() {
+                if it.instance_id == holder_id && it.directive != Directive::Run {
+                    continue;
+                } else if it.pid.is_some() || it.directive != Directive::Run {
+                    fleet.step_instance(&host, &it);
+                } else if !is_hung {
+                    fleet.report_exit(it.instance_id);
+                }
+            }
+        }
+        fleet.report_exit(holder_id);
+        let holder = fleet.get_service("s0").holder;
+        assert_eq!(holder.map(|it| it.instance_id), Some(replica_id), "case {case}");
+    }
+}
+
+#[test]
+fn rebalancing_keeps_a_replica_while_its_target_hangs() {
+    let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+    let [_, replica_id] = create_replicated_service(&mut fleet, true);
+    let Service { name: service, version, replicas, .. } = fleet.get_service("s0");
+    let relocation = Relocation { service, version, host: replicas[0].host.clone() };
+    fleet.apply(Command::Schedule(Decision::Rebalance(vec![relocation]))).unwrap();
+    fleet.run_with_slow_starts(20_000, |_| u64::MAX);
+    let service = fleet.get_service("s0");
+    assert!(service.target.is_some());
+    assert!(service.replicas.iter().any(|it| it.instance_id == replica_id));
+}
+
+#[test]
+fn exit_at_the_termination_timeout_is_no_repeated_crash() {
+    for has_queued_move in [true, false] {
+        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+        let [crashed_id, holder_id] = create_replicated_service(&mut fleet, true);
+        fleet.report_exit(crashed_id);
+        fleet.run_for(2_000);
+        let replica_id = fleet.get_service("s0").replicas[0].instance_id;
+        if has_queued_move {
+            fleet.terminate_holder("s0");
+            fleet.report_exit(holder_id);
+        } else {
+            fleet.report(holder_id, InstanceReport::Stopped { reason: "terminated".to_owned() });
+        }
+        assert_eq!(fleet.get_service("s0").holder.map(|it| it.instance_id), Some(replica_id));
+    }
+}
+
+#[test]
+fn shutdown_that_ends_a_starting_target_causes_no_quarantine() {
+    let mut fleet = Fleet::with_service();
+    let move_id = fleet.request_move(build_move("s0"));
+    fleet.tick();
+    let host = fleet.get_service("s0").target.unwrap().host;
+    fleet.set_shutdown_state(&host, true);
+    fleet.tick_for(500);
+    fleet.run_until_idle();
+    assert_eq!(fleet.get_move(move_id).outcome, Some(MoveOutcome::Completed));
+    assert!(fleet.get_status().hosts.iter().all(|it| it.quarantine_reason.is_none()));
 }
