@@ -14,3 +14,8 @@ just the last checkpoint before the finish would have stored a stale result.
 `handle_stop` repeats if the holder dies in it or just after it.
 
 **Test.** `test_replica_runs_the_last_handlers` and `test_last_output_needs_no_state`.
+
+**Open.** The replica still runs no handler if the finished process has exited, has failed in `snapshot` or `restore`, or has deferred a
+checkpoint for 1 s. No state then matches the output that clients have seen. Handlers on the last checkpoint before the finish would
+store a wrong result, and waiting for a state would withhold the last output for good. No change was built.
+`tests/known_bugs/scripts/failed_finish_skips_handlers.py` shows the failed `snapshot`.

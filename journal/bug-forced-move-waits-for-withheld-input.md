@@ -1,0 +1,12 @@
+# A forced move stalls clients for 5 s if a handler waits for another client's input
+
+**Found by** a fixer of the TypeScript library, a model, by reading.
+
+**Symptom.** Two clients take turns, and each Python handler waits for the other's next message. `move --force` stalled one for 4.96 s.
+
+**Cause.** A forced drain withholds input, and then waits for the running handlers until they are 5 s old. This handler needs the withheld input.
+
+**Not fixed.** The library cannot tell it from a handler that waits for a database. A shorter wait would interrupt those and close their
+clients, and admitting input would start another handler each time. No change was built. A `handle_freeze` that ends the wait avoids the stall.
+
+**Test.** `tests/known_bugs/scripts/forced_move_waits_for_withheld_input.py`, which is expected to fail.
