@@ -43,7 +43,8 @@ def test_changed_variable_refuses_moves_unless_it_is_local(
     with socket.create_connection(address, 60) as client, client.makefile() as lines:
         assert lines.readline() == "recovered false\n"
         client.sendall(b"c\n")
-        assert lines.readline().endswith(" [c]\n")
+        # The registry has the restart of the reset client, which it never removes, and this client.
+        assert lines.readline() == "2 [c]\n"
 
 
 @pytest.mark.parametrize(

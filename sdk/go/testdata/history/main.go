@@ -25,6 +25,9 @@ var registrations = make(chan net.Conn)
 
 func registerClients() {
 	for conn := range registrations {
+		if conn == nil {
+			continue
+		}
 		chat.mutex.Lock()
 		time.Sleep(5 * time.Millisecond) // The handler reaches Read first.
 		chat.clients[conn] = true
@@ -36,6 +39,7 @@ func serveClient(conn *splice.Conn[struct{}]) {
 	registrations <- conn
 	fmt.Fprintln(conn, "recovered", conn.IsRecovered)
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		registrations <- nil // Waits for the earlier registrations.
 		chat.mutex.Lock()
 		chat.history = append(chat.history, lines.Text())
 		fmt.Fprintln(conn, len(chat.clients), chat.history)
