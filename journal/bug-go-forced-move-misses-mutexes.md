@@ -6,4 +6,4 @@ An independent tester of the recent fixes, a model, found it, with a mutex in th
 - Fix: it now includes them. A mutex in the state is tested but not held: the encoder may copy it locked, and the marshaler would then wait forever.
 - Cost: a forced move beside an interrupted handler also searches the state.
 - Test: `test_indirectly_reached_mutex_resets_all`, whose four cases failed before the fix.
-- Open: a mutex in a struct behind an interface or in a `sync.Map`.
+- [A later fix](bug-go-mutex-behind-interface.md) covers a struct behind an interface or in a `sync.Map`.

@@ -60,7 +60,7 @@ def test_move_keeps_a_periodic_timer_and_a_batched_reply(cluster: Cluster, progr
             assert client.connection.recv(100) == b"reply\n"
 
 
-@pytest.mark.parametrize("variant", ["plain", "marshaler", "locking-state", "hub"])
+@pytest.mark.parametrize("variant", ["plain", "marshaler", "locking-state", "shared-ledger", "hub"])
 def test_handler_without_a_mutex_resets_no_bystander(
     cluster: Cluster, program: str, variant: str
 ) -> None:
@@ -102,7 +102,13 @@ def test_move_waits_for_the_startup_of_its_target(cluster: Cluster, program: str
         assert client.send_request("total") == "100"
 
 
-@pytest.mark.parametrize("variant", ["state-mutex", "array-key", "sync-map", "condition"])
+@pytest.mark.parametrize(
+    "variant",
+    [
+        *("state-mutex", "array-key", "sync-map", "condition", "interface", "direct-value"),
+        *("boxed-value", "sync-map-struct", "condition-struct"),
+    ],
+)
 def test_indirectly_reached_mutex_resets_all(cluster: Cluster, program: str, variant: str) -> None:
     with run_service(cluster, variant, program, variant) as connect:
         bystander = connect()
@@ -120,3 +126,11 @@ def test_shared_pool_and_activated_timer_move(cluster: Cluster, program: str, va
             assert client.send_request("total") == "100"
             cluster.run_command("move", variant)
         assert client.send_request("total") == "100"
+
+
+def test_queue_beside_a_connection_is_no_pool(cluster: Cluster, program: str) -> None:
+    with run_service(cluster, "player", program, "player") as connect:
+        client = connect()
+        assert client.send_request("queue a buffer") == "started"
+        refusal = cluster.run_command("move", "player", check=False).stderr
+        assert "flushBuffers` waits for a time" in refusal

@@ -62,6 +62,10 @@ func TestLossRefusesTheMove(t *testing.T) {
 		{"plain", "start", "variable `main.started` would be lost"},
 		{"plain", "play", "variable `main.getPhase` would be lost"},
 		{"expired activationTimerEnd", "round", ".scheduleCall."},
+		{"plain", "store", "variable `main.lineStore.lines` would be lost"},
+		{"plain lineStore", "store", ""},
+		{"plain", "next stage", "variable `main.stage` would be lost"},
+		{"plain", "count in an interface", "variable `main.servedCount` would be lost"},
 		{"plain", "connect", "variable `main.isConnected` would be lost"},
 		{"plain", "open", "variable `main.descriptor` would be lost"},
 		{"plain", "query", "Count` would be lost"}, // No counter moves while `database` is nil.

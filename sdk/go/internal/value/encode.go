@@ -281,10 +281,18 @@ func (e *encoder) encodeValue(value reflect.Value) {
 		e.appendGob(reflect.ValueOf(&sample))
 		e.encodeValue(value.Elem())
 	case gobTag:
-		addressable := reflect.New(value.Type())
-		addressable.Elem().Set(value)
-		e.appendGob(addressable)
+		e.appendGob(getPointer(value))
 	}
+}
+
+// getPointer copies value only if it has no address. Nothing would unlock the copy of a locked mutex.
+func getPointer(value reflect.Value) reflect.Value {
+	if value.CanAddr() {
+		return value.Addr()
+	}
+	pointer := reflect.New(value.Type())
+	pointer.Elem().Set(value)
+	return pointer
 }
 
 func (e *encoder) encodeMember(member reflect.Value) {

@@ -23,19 +23,45 @@ func (h *HeldMutexes) UnlockAll() {
 func (s *Set) TryLockMutexes() (held HeldMutexes, lockedPaths []string) {
 	isHeld, isReported := map[any]bool{}, map[any]bool{}
 	w := objectWalker{Set: s, isExhaustive: true, selectsType: func(name string) bool { return lockTypes[name] != nil }}
+	lockMutex := func(path []byte, mutex any, tryLock func() bool, unlock func()) {
+		switch {
+		case isHeld[mutex] || isReported[mutex]:
+		case !tryLock():
+			isReported[mutex], lockedPaths = true, append(lockedPaths, strings.ReplaceAll(string(path), "*", ""))
+		case w.isInsideState:
+			// The marshaler of such a value usually locks it.
+			unlock()
+		default:
+			isHeld[mutex], held = true, append(held, unlock)
+		}
+	}
+	// The walker identifies a value by its address, so each copy stays alive and on the heap.
+	var copies []*any
+	visitCopy := func(path []byte, value any) {
+		copies = append(copies, &value)
+		address := uintptr(unsafe.Pointer(&value))
+		w.visitInterface(append(path, "[]"...), readWord(address), address)
+	}
+	isSearched := map[any]bool{}
 	w.visit = func(path []byte, typeName string, address uintptr) {
-		visitMutexes(createPointer(lockTypes[typeName], address), func(mutex any, tryLock func() bool, unlock func()) {
-			switch {
-			case isHeld[mutex] || isReported[mutex]:
-			case !tryLock():
-				isReported[mutex], lockedPaths = true, append(lockedPaths, strings.ReplaceAll(string(path), "*", ""))
-			case w.isInsideState:
-				// The encoder may copy a value, and its marshaler would wait forever for the copy's mutex.
-				unlock()
-			default:
-				isHeld[mutex], held = true, append(held, unlock)
+		switch it := createPointer(lockTypes[typeName], address).(type) {
+		case *sync.Mutex:
+			lockMutex(path, it, it.TryLock, it.Unlock)
+		case *sync.RWMutex:
+			lockMutex(path, it, it.TryRLock, it.RUnlock)
+		case *sync.Cond:
+			visitCopy(path, it.L)
+		case *sync.Map:
+			if !isSearched[it] {
+				isSearched[it] = true
+				it.Range(func(key, value any) bool {
+					visitCopy(path, key)
+					visitCopy(path, value)
+					w.remainingCost -= pointerCost
+					return w.remainingCost > 0
+				})
 			}
-		})
+		}
 	}
 	w.visitVariables()
 	return held, lockedPaths
@@ -52,22 +78,4 @@ var lockTypes = map[string]reflect.Type{
 //go:nocheckptr
 func createPointer(pointerType reflect.Type, address uintptr) any {
 	return reflect.NewAt(pointerType.Elem(), unsafe.Add(nil, address)).Interface()
-}
-
-func visitMutexes(pointer any, visit func(mutex any, tryLock func() bool, unlock func())) {
-	switch it := pointer.(type) {
-	case *sync.Mutex:
-		visit(it, it.TryLock, it.Unlock)
-	case *sync.RWMutex:
-		visit(it, it.TryRLock, it.RUnlock)
-	case *sync.Cond:
-		visitMutexes(it.L, visit)
-	case *sync.Map:
-		it.Range(func(_, value any) bool {
-			if _, isNested := value.(*sync.Map); !isNested {
-				visitMutexes(value, visit)
-			}
-			return true
-		})
-	}
 }

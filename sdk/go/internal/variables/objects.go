@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
-	"unsafe"
 )
 
 // maxPathBytes limits the depth of the search.
@@ -55,7 +54,8 @@ type objectWalker struct {
 	reachingTypes, flatTypes map[dwarf.Type]bool
 	visited                  map[variable]bool
 	remainingCost            int
-	// isExhaustive includes the state, and the keys and values of every map. Paths are then not unique.
+	// isExhaustive includes the state, the values of interfaces, and the keys and values of every map.
+	// Paths are then not unique.
 	isExhaustive bool
 	// isInsideState is set while the search is in the state, or in what that points to.
 	isInsideState bool
@@ -112,7 +112,7 @@ func (w *objectWalker) visitValue(path []byte, value variable) {
 	case *dwarf.StructType:
 		switch name := valueType.StructName; {
 		case isInterface(valueType):
-			w.visitInterface(path, valueType, value.address)
+			w.visitInterface(path, readTypeAddress(valueType, value.address), value.address)
 		case mapPattern.MatchString(name):
 			mapReader{&w.remainingCost, func(entry []variable) { w.visitEntry(path, entry) }}.readMap(valueType, value.address)
 		case w.isData(name):
@@ -169,18 +169,19 @@ func (w *objectWalker) isFlat(valueType dwarf.Type) bool {
 	return isFlat
 }
 
-// visitInterface visits the target of a pointer in an interface, but not its fields.
-func (w *objectWalker) visitInterface(path []byte, interfaceType *dwarf.StructType, address uintptr) {
-	typeAddress, target := readWord(address), readWord(address+wordBytes)
+// visitInterface visits the target of a pointer in an interface, and its fields only if isExhaustive is set.
+func (w *objectWalker) visitInterface(path []byte, typeAddress, address uintptr) {
+	target := readWord(address + wordBytes)
 	if typeAddress == 0 || target == 0 {
 		return
 	}
-	if interfaceType.StructName == "runtime.iface" {
-		typeAddress = readWord(typeAddress + wordBytes)
+	if w.isExhaustive {
+		if value := w.readDynamicValue(typeAddress, address); value.valueType != nil {
+			w.visitValue(path, value)
+			return
+		}
 	}
-	var sample any
-	*(*uintptr)(unsafe.Pointer(&sample)) = typeAddress
-	if pointerType := reflect.TypeOf(sample); pointerType.Kind() == reflect.Pointer {
+	if pointerType := getRuntimeType(typeAddress); pointerType.Kind() == reflect.Pointer {
 		name := strings.TrimPrefix(pointerType.Elem().PkgPath()+"."+pointerType.Elem().Name(), ".")
 		if w.selectsType(name) && target-w.stateAddress >= w.stateBytes {
 			w.visit(append(path, '*'), name, target)

@@ -37,11 +37,12 @@ func (s *Set) FindReferences(ids map[uintptr]uint64) map[string]References {
 	return result
 }
 
+func isConnectionName(typeName string) bool { return strings.HasPrefix(typeName, libraryPath+".Conn[") }
+
 func (s *Set) canHoldConnection(valueType dwarf.Type) bool {
 	canHold, isKnown := s.holderTypes[valueType]
 	if !isKnown {
-		isConnection := func(name string) bool { return strings.HasPrefix(name, libraryPath+".Conn[") }
-		canHold = reachesType(valueType, isConnection, map[dwarf.Type]bool{})
+		canHold = reachesType(valueType, isConnectionName, map[dwarf.Type]bool{})
 		s.holderTypes[valueType] = canHold
 	}
 	return canHold

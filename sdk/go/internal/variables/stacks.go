@@ -107,18 +107,31 @@ func (s *Set) VisitFilledChannels(listFunctions func(id string, labels uintptr) 
 }
 
 // findSharedPools returns the channels of pointers to a library's type that a variable reaches outside
-// any collection. One in a collection may belong to a connection.
+// any collection, and through no struct with a connection. Any other may belong to a connection.
 func (s *Set) findSharedPools() map[uintptr]bool {
-	pools := map[uintptr]bool{}
-	isPool := func(name string) bool {
+	selectsType := func(name string) bool {
 		element := strings.TrimPrefix(name, "hchan<*")
-		return element != name && strings.Contains(element, ".") && !IsApplicationName(element) && !IsLibraryName(element)
+		return isConnectionName(name) ||
+			element != name && strings.Contains(element, ".") && !IsApplicationName(element) && !IsLibraryName(element)
 	}
-	s.VisitObjects(isPool, func(Elements) ([]uintptr, bool) { return nil, false }, func(path []byte, _ string, address uintptr) {
-		if !bytes.ContainsRune(path, '[') {
-			pools[address] = true
+	channels, ownerPaths := map[string]uintptr{}, Names{}
+	s.VisitObjects(selectsType, func(Elements) ([]uintptr, bool) { return nil, false }, func(path []byte, typeName string, address uintptr) {
+		switch {
+		case bytes.ContainsRune(path, '['):
+		case !isConnectionName(typeName):
+			channels[string(path)] = address
+		case s.values[strings.TrimRight(string(path), "*")].address == 0: // It is a field, not a variable.
+			ownerPaths[string(path[:bytes.LastIndexByte(path, '.')+1])] = true
 		}
 	})
+	pools := map[uintptr]bool{}
+	for path, address := range channels {
+		hasOwner := false
+		for ownerPath := range ownerPaths {
+			hasOwner = hasOwner || strings.HasPrefix(path, ownerPath)
+		}
+		pools[address] = pools[address] || !hasOwner
+	}
 	return pools
 }
 

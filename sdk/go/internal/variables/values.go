@@ -3,6 +3,7 @@ package variables
 import (
 	"debug/dwarf"
 	"hash/crc32"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -138,6 +139,7 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 			if !isPrivate {
 				w.resources[name] = readWord(address) != 0
 			}
+			w.addDynamicValue(name, readTypeAddress(valueType, address), address, depth, isPrivate)
 		case w.isData(structName):
 			isPrivate = isPrivate || structName == "sync/atomic.Bool"
 			for _, field := range valueType.Field {
@@ -145,6 +147,26 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 				w.addValue(name+"."+field.Name, field.Type, fieldAddress, depth-1, isPrivate)
 			}
 		}
+	}
+}
+
+// addDynamicValue adds the type and the value of an interface. A library's value counts as nil.
+func (w *valueWalker) addDynamicValue(name string, typeAddress, address uintptr, depth int, isPrivate bool) {
+	if w.addBytes(name, nil); typeAddress == 0 {
+		return
+	}
+	dataType := getRuntimeType(typeAddress)
+	isPointer := dataType.Kind() == reflect.Pointer
+	if isPointer {
+		dataType = dataType.Elem()
+	}
+	if path := dataType.PkgPath(); path != "" && !isApplicationPackage(path) {
+		return
+	}
+	w.addBytes(name, []byte(dataType.String()))
+	if value := w.readDynamicValue(typeAddress, address); value.valueType != nil {
+		// Any value but a pointer's target is immutable, and may be in read-only memory.
+		w.addValue(name, value.valueType, value.address, depth-1, isPrivate || !isPointer)
 	}
 }
 

@@ -66,6 +66,7 @@ type Set struct {
 	stateAddress, stateBytes uintptr
 	holderTypes              map[dwarf.Type]bool
 	typeKinds                map[dwarf.Type]typeKind
+	types                    typeIndex
 	closures                 closureReader
 	functionHashes           map[uintptr]uint64
 	// handler keeps the captured variables alive.
@@ -100,6 +101,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
 	s := &Set{Names: ignoredNames, values: map[string]variable{}, holderTypes: map[dwarf.Type]bool{}, handler: handler}
 	s.typeKinds, s.functionHashes = map[dwarf.Type]typeKind{}, map[uintptr]uint64{}
+	s.types.offsets = map[uintptr]dwarf.Offset{}
 	if state != nil {
 		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}
@@ -131,6 +133,7 @@ func (s *Set) readEntries(data *dwarf.Data, loadOffset uintptr, locals map[strin
 		location, _ := entry.Val(dwarf.AttrLocation).([]byte)
 		typeOffset, hasType := entry.Val(dwarf.AttrType).(dwarf.Offset)
 		isVariable := hasType && (entry.Tag == dwarf.TagVariable || entry.Tag == dwarf.TagFormalParameter)
+		s.types.addEntry(entry, name)
 		switch {
 		case entry.Tag == dwarf.TagCompileUnit:
 			if isApplication = isApplicationPackage(name); !isApplication && name != "runtime" {

@@ -21,7 +21,24 @@ type product struct {
 	stockCount int
 }
 
+type store interface{ addLine(string) }
+
+type memoryStore struct {
+	mutex sync.Mutex
+	lines []string
+}
+
+func (s *memoryStore) addLine(line string) { s.lines = append(s.lines, line) }
+
+type (
+	waitingStage struct{}
+	playingStage struct{}
+)
+
 var (
+	lineStore     store = &memoryStore{}
+	stage         any   = waitingStage{}
+	servedCount   any   = 0
 	mutex         sync.Mutex
 	products      = make([]product, 200_000)
 	messagesTotal atomic.Int64
@@ -142,6 +159,12 @@ func main() {
 			case "round":
 				<-activationTimerEnd
 				scheduleCall(time.Hour, func() { conn.Close() })
+			case "store":
+				lineStore.addLine("line")
+			case "next stage":
+				stage = playingStage{}
+			case "count in an interface":
+				servedCount = servedCount.(int) + 1
 			case "connect":
 				isConnected = 1
 			case "open":

@@ -100,11 +100,33 @@ var (
 	keyedMutexes  = map[[2]int]*sync.Mutex{{1, 2}: {}}
 	storedMutexes sync.Map
 	condition     = sync.NewCond(&sync.Mutex{})
+	// Only interfaces lead to these mutexes.
+	lockers = map[string]sync.Locker{
+		"interface": &guard{}, "direct-value": directGuard{&sync.Mutex{}}, "boxed-value": boxedGuard{1, &sync.Mutex{}},
+	}
+	guardedCondition = sync.NewCond(&guard{})
 )
+
+type guard struct{ sync.Mutex }
+
+type directGuard struct{ *sync.Mutex }
+
+type boxedGuard struct {
+	id int
+	*sync.Mutex
+}
+
+// ledgerState points to an encodedLedger that a variable reaches too.
+type ledgerState struct{ Ledger *encodedLedger }
 
 func selectMutex(variant string) sync.Locker {
 	stored, _ := storedMutexes.LoadOrStore("a", &sync.Mutex{})
+	storedGuard, _ := storedMutexes.LoadOrStore("b", &guard{})
+	if lockers[variant] != nil {
+		return lockers[variant]
+	}
 	return map[string]sync.Locker{
+		"sync-map-struct": storedGuard.(*guard), "condition-struct": guardedCondition.L,
 		"state-mutex": encoded, "array-key": keyedMutexes[[2]int{1, 2}], "sync-map": stored.(*sync.Mutex), "condition": condition.L,
 	}[variant]
 }
@@ -129,10 +151,32 @@ func (h *hub) setMembership(it *member, isMember bool) {
 //go:noinline
 func (m *member) closeConnection() { m.conn.Close() }
 
+// player has a queue with the type of a pool.
+type player struct {
+	conn    net.Conn
+	replies chan *bytes.Buffer
+}
+
+var game struct{ host *player }
+
+//go:noinline
+func (p *player) flushBuffers() {
+	for range time.Tick(time.Hour) {
+		p.conn.Write((<-p.replies).Bytes())
+	}
+}
+
 func serveClient(conn *splice.Conn[int]) {
 	switch os.Args[1] {
 	case "pool":
 		go lobby.sendPings(conn)
+	case "player":
+		it := &player{conn, make(chan *bytes.Buffer, 9)}
+		go it.flushBuffers()
+		if mutex.Lock(); game.host == nil {
+			game.host = it
+		}
+		mutex.Unlock()
 	case "hub":
 		it := &member{lobby, conn}
 		lobby.setMembership(it, true)
@@ -157,6 +201,8 @@ func serveClient(conn *splice.Conn[int]) {
 		case "fast reply":
 			fast.replies <- "reply"
 			continue
+		case "queue a buffer":
+			game.host.replies <- new(bytes.Buffer)
 		case "batch":
 			batch <- "reply"
 		case "own round":
@@ -213,6 +259,9 @@ func main() {
 		lobby = &hub{buffers: make(chan *bytes.Buffer, 8)}
 	case "state-mutex", "locking-state":
 		server.State = encoded
+	case "shared-ledger":
+		ledger := &encodedLedger{}
+		lockers["ledger"], server.State = ledger, &ledgerState{ledger}
 	case "loading":
 		go func() {
 			time.Sleep(time.Second)
