@@ -1,11 +1,15 @@
 """What an endpoint keeps outside its state and its plain variables is not reset by a move."""
 
+import contextlib
 from pathlib import Path
 
 import pytest
 from starlette.websockets import WebSocket
+from websockets.exceptions import ConnectionClosed
+from websockets.sync.client import connect
 
-from sidecar_commands import build_python_command
+from cluster import Cluster
+from sidecar_commands import build_python_command, wrap_in_sidecar
 from splice_sdk.testing import MoveError, ServiceTester
 from test_asgi import serve_endpoint
 from test_asgi_restarts import Endpoint
@@ -170,6 +174,9 @@ RECEIVE = "text = await websocket.receive_text(); "
         ("User('guest')", RECEIVE + "value = value if text == 'b' else User(text)"),
         ("decimal.Decimal(100)", RECEIVE + "value -= 10"),
         ("None", RECEIVE + "value = value or datetime.datetime.now()"),
+        ("time.time()", RECEIVE + "value = max(value, time.time() + 3600)"),
+        ("time.monotonic()", RECEIVE + "value = max(value, time.monotonic() + 3600)"),
+        ("datetime.datetime.now()", RECEIVE + "value += datetime.timedelta(hours=1)"),
         ("itertools.count()", RECEIVE + "next(value)"),
         ("hashlib.sha256()", RECEIVE + "value.update(b'a')"),
         ("''", "value += await websocket.receive_text()"),
@@ -217,7 +224,10 @@ def start_dead_value_service(directory: Path, lines: list[str]) -> ServiceTester
         ["message_id.set(text)", "text = get_message_id()"],
         ["if task is not None: task.cancel()", START_TASK],
         ["if task and not task.done(): continue", START_TASK],
+        ["if task is None or task.done(): pass", START_TASK],
+        ["if task and not task.done(): task.cancel(); await task", START_TASK],
         ["if last and time.time() - last < INTERVAL_S: continue", "last = time.time()"],
+        ["if not last or time.time() - last > INTERVAL_S: last = time.time()"],
     ],
 )
 def test_value_without_further_effect_moves(tmp_path: Path, lines: list[str]) -> None:
@@ -233,6 +243,11 @@ def test_value_without_further_effect_moves(tmp_path: Path, lines: list[str]) ->
         (["message_id.set(get_message_id() + text)"], "message_id.get()"),
         (["if text == 'a': message_id.set(text)"], "message_id.get()"),
         (["if task: continue", START_TASK], "task"),
+        (["if task and task.done(): continue", START_TASK], "task"),
+        (["if not task or not task.done(): pass", START_TASK], "task"),
+        (["if text == 'b': await task", START_TASK], "task"),
+        (["if last and time.time() - last > INTERVAL_S: continue", "last = time.time()"], "last"),
+        (["if not last or time.time() - last < INTERVAL_S: last = time.time()"], "last"),
         (["if time.time() - last < 3600: continue", "last = time.time()"], "last"),
         (["text = str(time.time() - last)", "last = time.time()"], "last"),
     ],
@@ -245,3 +260,64 @@ def test_value_with_further_effect_refuses_the_move(
         with pytest.raises(MoveError) as error:
             tester.send_message(client, "a")
     assert f"variable `{name}`" in str(error.value)
+
+
+SENDER_SOURCE = """
+import asyncio, time, uuid
+from fastapi import FastAPI, WebSocket
+from splice_sdk import asgi
+
+app, senders = FastAPI(), {}
+
+@app.websocket("/sender/{name}")
+async def register_sender(websocket: WebSocket, name: str):
+    await websocket.accept()
+    senders[name] = websocket
+    if name == "slow":
+        await asyncio.sleep(0.2)
+    websocket.label, websocket.client_id = name, uuid.uuid4()
+    websocket.scope["start"] = time.time()
+    if not asgi.is_recovered(websocket):
+        await websocket.send_text("registered")
+    %s
+
+@app.websocket("/")
+async def evaluate_messages(websocket: WebSocket):
+    await websocket.accept()
+    async for text in websocket.iter_text():
+        exec(text)
+        for sender in senders.values() if text == "pass" else ():
+            if getattr(sender, "label", "") in ("plain", "slow"):
+                await sender.send_text(sender.label)
+        await websocket.send_text("done")
+
+asgi.run(app)
+"""
+
+
+@pytest.mark.parametrize(
+    ("name", "wait"),
+    [("event", "await asyncio.Event().wait()"), ("loop", "while True: await asyncio.sleep(3600)")],
+)
+def test_send_only_endpoint_with_a_lost_value_is_closed(
+    cluster: Cluster, tmp_path: Path, name: str, wait: str
+) -> None:
+    (path := tmp_path / "service.py").write_text(SENDER_SOURCE % wait)
+    ports = cluster.create_service(name, "ws", command=wrap_in_sidecar(build_python_command(path)))
+    url = f"ws://{cluster.gateways[0].public_ip}:{ports['ws']}/"
+    with contextlib.ExitStack() as stack:
+        control = stack.enter_context(connect(url, proxy=None))
+        senders = {
+            it: stack.enter_context(connect(f"{url}sender/{it}", proxy=None))
+            for it in ("plain", "slow", "attribute", "scope")
+        }
+        assert [it.recv(60) for it in senders.values()] == ["registered"] * len(senders)
+        control.send("senders['attribute'].label = 'a'; senders['scope'].scope['role'] = 'b'")
+        assert control.recv(60) == "done"
+        cluster.run_command("move", name)
+        for changed in ("attribute", "scope"):
+            with pytest.raises(ConnectionClosed, match="1012"):
+                senders[changed].recv(30)
+        control.send("pass")
+        assert senders["plain"].recv(60) == "plain"
+        assert senders["slow"].ping().wait(60)

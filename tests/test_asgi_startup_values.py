@@ -142,6 +142,35 @@ def test_random_values_and_references_into_tables_move(tmp_path: Path) -> None:
     assert after == [before[0], [True] * len(REFERENCES), True]
 
 
+CLOCK_SOURCE = """
+import datetime
+START_NS, LOAD_TIME = time.time_ns(), datetime.datetime.now()
+BOOT_ID = f"boot-{START_NS}"
+app.debug = PROCESS_TIME = time.time()
+"""
+
+
+def test_clock_values_of_the_startup_move(tmp_path: Path) -> None:
+    expression = "START_NS, str(LOAD_TIME), BOOT_ID, PROCESS_TIME == app.debug"
+    with ServiceTester(write_program(tmp_path, CLOCK_SOURCE), compares_output=False) as tester:
+        tester.send_message(client := tester.connect_websocket(), expression)
+        tester.send_message(client, expression)
+    before, after = map(json.loads, client.messages)
+    assert after == [*before[:3], True]
+
+
+def test_rollout_reads_the_clock_again(cluster: Cluster, tmp_path: Path) -> None:
+    command = wrap_in_sidecar(write_program(tmp_path, CLOCK_SOURCE))
+    port = cluster.create_service("clock", "ws", command=command)["ws"]
+    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}/", proxy=None) as client:
+        client.send("START_NS")
+        start_ns = int(client.recv(60))
+        cluster.run_command("service", "update", "clock", "--", *command, "next-revision")
+        cluster.run_command("move", "clock")
+        client.send("START_NS")
+        assert int(client.recv(60)) > start_ns
+
+
 @pytest.mark.parametrize(
     ("source", "expression", "cause"),
     [
@@ -167,6 +196,11 @@ def test_random_values_and_references_into_tables_move(tmp_path: Path) -> None:
         ),
         (CACHED_ROOM_SOURCE % ("self.count += 1", None), "run_step()", "results of `get_room`"),
         (CACHED_ROOM_SOURCE % ("self.lines.append(1)", 8), "run_step()", "results of `get_room`"),
+        (
+            "@functools.cache\ndef get_key(): return secrets.token_hex()",
+            "get_key()",
+            "cached result of `get_key` is random",
+        ),
         ("canvas = bytearray(17 << 20)", "canvas.__setitem__(0, 1)", "variable `canvas`"),
         ("digest = hmac.new(b'', digestmod='sha256')", "digest.update(b'a')", "`digest`"),
         (LEADER_SOURCE, "", "variable `leader_at_login`"),
@@ -179,6 +213,7 @@ def test_random_values_and_references_into_tables_move(tmp_path: Path) -> None:
         "timestamp",
         "cached number",
         "cached list",
+        "cached key",
         "large bytearray",
         "hash",
         "token from the state",
@@ -206,6 +241,7 @@ def test_value_that_cannot_move_refuses_the_move(
         "def get_router(): return app.router\nget_router().api_key = KEY",
         "class Api:\n def __init__(self): self.api = Starlette(); self.api.debug = KEY\nit = Api()",
         "clients = [Starlette()]; clients[0].router.api_key = KEY",
+        "apps = [Starlette()]\ndef set_keys():\n for it in apps: it.debug = KEY\nset_keys()",
         "def set_key(): it = logging.getLogger(); it.api_key = KEY\nset_key()",
     ],
 )

@@ -13,6 +13,7 @@ from typing import Any
 
 from .._owner import OWNER
 from ._bindings import is_regenerated
+from ._code import has_application_variables
 from ._dead_values import DeadValues
 from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind, pickle_data, read_digest
 from ._scope import RECOVERED_KEY, STREAM_KEY
@@ -26,6 +27,10 @@ MAX_DEPTH = 3
 # A larger container is compared as one value.
 MAX_ITEM_COUNT = 100
 CLASS_SUFFIX = ".__class__"
+# Its entry is True for a deadline, and False for a timestamp.
+DEADLINE_SUFFIX = ".(is ahead)"
+# A deadline is this far ahead of a clock.
+MIN_DEADLINE_S, MAX_DEADLINE_S = 1, 10**9
 EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
 DATA_PACKAGES = ("decimal", "fractions", "datetime", "array", "io", "numpy")
 FRAMEWORK_ATTRIBUTES = {
@@ -66,7 +71,7 @@ class ValueReader:
         values: Values = {}
         for name, value in list_attached_values(websocket, self._dead_values):
             self._add_value(values, name, value, MAX_DEPTH)
-        if names is None and websocket.reads_only_parameters():
+        if not websocket.is_reader or (names is None and websocket.reads_only_parameters()):
             return values
         reassigned_names = websocket.list_reassigned_names() if names is None else names
         for name, value in websocket.get_live_variables().items():
@@ -75,7 +80,8 @@ class ValueReader:
                 continue
             if type(value) in SCALAR_TYPES:
                 # `compute_checksums` compares all but timestamps and deadlines.
-                values |= {name: (bool(value),)} if name in reassigned_names else {}
+                if name in reassigned_names:
+                    values |= {name: (bool(value),)} | classify_time(name, value)
             elif name in reassigned_names:
                 values[name + CLASS_SUFFIX] = (
                     getattr(value, "__qualname__", type(value).__name__),
@@ -104,7 +110,7 @@ class ValueReader:
         kind = get_kind(type(value))
         members: dict[str, object] = {}
         if type(value) in SCALAR_TYPES:
-            values[name] = value
+            values |= {name: value} | classify_time(name, value)
         elif kind == "object":
             attributes = get_attributes(value).items()
             members = {f".{key}": it for key, it in attributes}
@@ -114,7 +120,7 @@ class ValueReader:
             values[name] = (len(value),)
             members = {f"[{key!r}]": it for key, it in items}
         elif (summary := summarize_value(value)) is not None:
-            values[name] = summary
+            values |= {name: summary} | classify_time(name, value)
         for key, member in members.items():
             self._add_value(values, name + key, member, depth - 1, is_replaced)
 
@@ -147,18 +153,26 @@ def find_lost_value(websocket: WebSocket, expected: Values, is_rollout: bool) ->
         other = actual.get(name, MISSING)
         if is_rollout and " " in roots[name] and roots[name] not in live_names:
             continue
-        is_equal = other == value or (other != other and value != value)
-        if not (is_equal or is_timestamp(other) or is_regenerated(value, other)):
-            return roots[name].split()[-1] + name.removeprefix(roots[name]).removesuffix(
-                CLASS_SUFFIX
-            )
+        if not is_reproduced(name, value, other):
+            path = name.removeprefix(roots[name]).removesuffix(CLASS_SUFFIX)
+            return roots[name].split()[-1] + path.removesuffix(DEADLINE_SUFFIX)
     return None
+
+
+def is_reproduced(name: str, expected: object, actual: object) -> bool:
+    if name.endswith(DEADLINE_SUFFIX):
+        return not (expected is True and actual is False)
+    is_equal = actual == expected or (actual != actual and expected != expected)
+    return is_equal or is_timestamp(actual) or is_regenerated(expected, actual)
 
 
 def list_attached_values(
     websocket: WebSocket, dead_values: DeadValues | None
 ) -> Iterator[tuple[str, object]]:
-    variables = (it for frame in websocket.list_frames() for it in frame.f_locals.values())
+    frames = websocket.list_frames()
+    if not websocket.is_reader:
+        frames = [it for it in websocket.list_all_frames() if has_application_variables(it.f_code)]
+    variables = (it for frame in frames for it in frame.f_locals.values())
     wrapper: Any = next((it for it in variables if get_kind(type(it)) == "connection"), None)
     scope = websocket.scope
     if wrapper is not None and wrapper is not websocket:
@@ -190,3 +204,17 @@ def is_timestamp(value: object) -> bool:
         local_time = time.time() + time.localtime().tm_gmtoff
         clocks += [(time.monotonic(), 1), (local_time, 1)]
     return any((now - MAX_RESTART_AGE_S) * scale < value <= now * scale for now, scale in clocks)
+
+
+def classify_time(name: str, value: object) -> Values:
+    """Each process compares `value` with its own clocks, as those of two machines differ."""
+    if isinstance(value, datetime.datetime):
+        offsets_s = [(value - datetime.datetime.now(value.tzinfo)).total_seconds()]
+    elif type(value) is float and value:
+        offsets_s = [value - time.time(), value - time.monotonic()]
+    else:
+        return {}
+    if any(-MAX_RESTART_AGE_S < it <= 0 for it in offsets_s):
+        return {name + DEADLINE_SUFFIX: False}
+    is_deadline = any(MIN_DEADLINE_S < it < MAX_DEADLINE_S for it in offsets_s)
+    return {name + DEADLINE_SUFFIX: True} if is_deadline else {}

@@ -7,6 +7,7 @@ import ast
 import asyncio
 import contextvars
 import functools
+import itertools
 import time
 from collections.abc import Callable, Iterable
 from types import CodeType, FrameType
@@ -15,7 +16,7 @@ from ._code import is_application_file
 from ._flow import CALL_OPNAMES, build_graph, find_await_index, get_source_start
 from ._mutation import get_identifier
 
-ORDER_OPERATORS = (ast.Lt, ast.LtE, ast.Gt, ast.GtE)
+LESS_OPERATORS, GREATER_OPERATORS = (ast.Lt, ast.LtE), (ast.Gt, ast.GtE)
 # One use of a variable, followed by its ancestors.
 Use = list[ast.AST]
 
@@ -95,57 +96,88 @@ class DeadValues:
         ]
 
 
-def skip_truth_test(use: Use) -> Use:
-    """Return the outermost of `name`, `not name` and `name is None`, with its ancestors."""
+def skip_truth_test(use: Use) -> tuple[Use, bool]:
+    """Return the outermost of `name`, `not name` and `name is None`, with its ancestors.
+
+    Also return its truth value if the variable is None.
+    """
     match use[1]:
-        case (
-            ast.UnaryOp(op=ast.Not())
-            | ast.Compare(ops=[ast.Is() | ast.IsNot()], comparators=[ast.Constant(value=None)])
+        case ast.UnaryOp(op=ast.Not()):
+            return use[1:], True
+        case ast.Compare(
+            ops=[ast.Is() | ast.IsNot() as operator], comparators=[ast.Constant(value=None)]
         ):
-            return use[1:]
-    return use
+            return use[1:], isinstance(operator, ast.Is)
+    return use, False
 
 
-def find_guarded_node(use: Use) -> ast.AST | None:
-    """Return the only operand or statement that a truth test of the variable decides on."""
-    test, parent, *_ = skip_truth_test(use)
+def find_guarded_node(use: Use) -> tuple[ast.AST | None, bool]:
+    """Return the only operand or statement that is skipped if the variable is None.
+
+    Also return the truth value that then replaces that operand.
+    """
+    (test, parent, *_), none_result = skip_truth_test(use)
     match parent:
-        case ast.BoolOp(values=[first, second, *_]) if first is test:
-            return second
+        case ast.BoolOp(op=operator, values=[first, second, *_]) if first is test:
+            if isinstance(operator, ast.Or) == none_result:
+                return second, none_result
         case ast.If(body=[ast.Expr(value=call), *others], orelse=[]) if parent.test is test:
             calls = (it for other in others for it in ast.walk(other) if isinstance(it, ast.Call))
             is_cleanup = all(isinstance(it, ast.Try | ast.With | ast.Expr) for it in others)
-            return (
-                call
-                if is_cleanup and all(get_identifier(it.func) == "suppress" for it in calls)
-                else None
-            )
-    return None
+            if is_cleanup and all(get_identifier(it.func) == "suppress" for it in calls):
+                return None if none_result else call, False
+    return None, False
+
+
+def is_tested_before(use: Use) -> bool:
+    """Return whether `use` is in the body of an `if` statement whose test names the variable."""
+    return any(
+        get_identifier(it) == get_identifier(use[0])
+        for child, parent in itertools.pairwise(use)
+        if isinstance(parent, ast.If) and child in parent.body
+        for it in ast.walk(parent.test)
+    )
 
 
 def is_cancellation_use(use: Use) -> bool:
     """Return whether `use` treats a finished task like None."""
     match use[1:3]:
-        case [ast.Attribute(attr="cancel" | "done" | "add_done_callback"), _]:
+        case [ast.Attribute(attr="cancel" | "add_done_callback"), _]:
             return True
+        case [ast.Attribute(attr="done"), _]:
+            # The first operand is a use too, and decides.
+            tests = (it.values[0] for it in use[3:5] if isinstance(it, ast.BoolOp))
+            nodes = (it for test in tests for it in ast.walk(test) if it is not use[0])
+            return get_identifier(use[0]) in map(get_identifier, nodes)
         case [ast.Await(), ast.Expr()]:
-            return True
+            return is_tested_before(use)
     match find_guarded_node(use):
         case (
-            ast.Call(func=ast.Attribute(value=receiver, attr="cancel" | "done"))
-            | ast.UnaryOp(operand=ast.Call(func=ast.Attribute(value=receiver, attr="done")))
+            (ast.Call(func=ast.Attribute(value=receiver, attr="cancel")), False)
+            | (ast.Call(func=ast.Attribute(value=receiver, attr="done")), True)
+            | (
+                ast.UnaryOp(operand=ast.Call(func=ast.Attribute(value=receiver, attr="done"))),
+                False,
+            )
         ):
             return get_identifier(receiver) == get_identifier(use[0])
     return False
 
 
 def is_expired_use(use: Use, age_s: float, frame: FrameType) -> bool:
-    """Return whether `use` only compares the age of a timestamp with a limit below `age_s`."""
-    is_operand = isinstance(use[1], ast.BinOp)
-    match use[2] if is_operand else find_guarded_node(use):
+    """Return whether `use` only compares the age of a timestamp with a limit below `age_s`.
+
+    A truth test before that comparison must give None the result of an expired timestamp.
+    """
+    comparison: ast.AST | None = use[2]
+    operators: tuple[type, ...] = LESS_OPERATORS + GREATER_OPERATORS
+    if not isinstance(use[1], ast.BinOp):
+        comparison, none_result = find_guarded_node(use)
+        operators = GREATER_OPERATORS if none_result else LESS_OPERATORS
+    match comparison:
         case ast.Compare(
             left=ast.BinOp(op=ast.Sub(), right=timestamp), ops=[operator], comparators=[limit]
-        ) if isinstance(operator, ORDER_OPERATORS):
+        ) if isinstance(operator, operators):
             is_timestamp = get_identifier(timestamp) == get_identifier(use[0])
             limit_s = limit.value if isinstance(limit, ast.Constant) else None
             if isinstance(limit, ast.Name) and limit.id in frame.f_code.co_names:

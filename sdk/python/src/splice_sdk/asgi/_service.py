@@ -328,7 +328,8 @@ class AsgiService(Service):
         self._lifespan.is_starting = False
         if recovery:
             await self._host.wait_until_settled(EARLY_TIMEOUT_S)
-            recovery.close_faulty_connections()
+            lost_values = self._globals.find_lost_sender_values() if self._globals else []
+            recovery.close_faulty_connections(lost_values)
         self._resume_application()
 
     async def handle_stop(self, reason: StopReason) -> None:
