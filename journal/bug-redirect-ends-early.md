@@ -20,7 +20,9 @@ confirmation of the route now says whether every gateway has it, or only the liv
 termination timeout.
 
 **Not fixed.** The redirect cannot outlast a process that must exit. It also yields its address to a waiting launch, because a dead gateway, which
-looks the same, would otherwise hold up a takeover for a minute.
+looks the same, would otherwise hold up a takeover for a minute. Waiting for the gateway was tried: it kept standbys and targets from starting, and lost state.
+Only the source or control can tell the gateway the new address, and it reaches neither, so the choice is between that gateway's clients and the whole service
+(`tests/known_bugs/scripts/redirect_yields_to_waiting_move.py`).
 
 **Tests.** `test_source_redirects_after_its_retire_timeout_or_sigterm`, `released_source_redirects_a_gateway_with_clients_until_its_tunnel_timeout`,
 `redirect_that_a_gateway_has_read_does_not_end_a_later_one` and `extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits`.

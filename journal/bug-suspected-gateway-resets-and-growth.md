@@ -1,4 +1,4 @@
-# The gateway's suspected resets and memory growth showed no broken promise
+# Most of the gateway's suspected resets and memory growth showed no broken promise
 
 A reader of the journal, a model, listed them. Another model tried each once on a debug build. Its own clusters had
 `buffer_mib = 16`. These short runs cannot exclude the rare cases.
@@ -13,8 +13,10 @@ A reader of the journal, a model, listed them. Another model tried each once on 
 | Idle QUIC connections escape the budget | 200 connections | 17 KiB each. Per-connection state is stated to be outside the budget. |
 | A gateway grows with its uptime | 15,000 connections and seven moves in 70 s | The heap grew by 20 KiB. No long soak was run. |
 
-Not tried:
+A later fixer, a model, tried two of the remaining three on real processes.
 
-- QUIC fragments that hide index entries, which needs a client that crafts its frames.
-- The early `H` for a half-closed HTTP client. Another tester, a model, compared ten kinds of reply and found no difference.
-- Close code 1012 in an adapter's unforced move, which is not the gateway's decision.
+| suspicion | attempt | result |
+|---|---|---|
+| QUIC fragments hide index entries | 30 connections with 12,000 fragments each, with and without an upload | **Reproduced**, and [open](bug-quic-fragments-escape-budget.md). |
+| An adapter's unforced move closes a client with 1012 | A Node connection listener that throws on the target after 100 ms or 700 ms, or succeeds after 700 ms | **Reproduced** as docs/adapters.md states: the first refused the move, the second closed its client, and the third kept it. A longer wait only moves that limit, because the pause ends after 1 s. ASGI was not tried. |
+| The early `H` for a half-closed HTTP client | An independent tester, a model, compared open and half-closed clients for ten kinds of reply. | No difference. The reset in a rollback to release 0.2.0 is [deliberate](http-failures.md#upgrades). |

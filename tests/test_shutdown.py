@@ -148,3 +148,23 @@ def test_exit_status_names_a_holder_that_died_before_its_signal(tmp_path: Path) 
             gate_file.unlink()
             assert f"lost their state and connections: {name}\n" in stop.communicate()[1]
         assert stop.returncode == 1
+
+
+def test_exit_status_names_a_holder_whose_replica_died_without_control(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        create_service(cluster, "room", "--replicas=1", "--", *LEDGER_COMMAND)
+        service = cluster.run_json("service", "get", "room")
+        cluster.get_node("control-1").kill()
+        os.kill(service["replicas"][0]["pid"], signal.SIGKILL)
+
+        def has_only_copy() -> bool:
+            return any(it.stat().st_size for it in cluster.directory.rglob("only-copy"))
+
+        wait_until(has_only_copy, "the holder's record of its replica's loss")
+        command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, service["holder"]["host"])]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as stop:
+            assert stop.stderr
+            assert "Waiting for 1 instances" in stop.stderr.readline()
+            os.kill(service["holder"]["pid"], signal.SIGKILL)
+            assert "lost their state and connections: room" in stop.stderr.read()
+        assert stop.returncode == 1

@@ -93,7 +93,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn has_only_copy(&self) -> bool {
         self.context.is_active()
             && !self.context.is_finishing()
-            && !(self.is_gated() && self.replication.is_in_sync)
+            && !(self.is_gated()
+                && self.replication.is_in_sync
+                && self.replication.failure.is_none())
     }
 
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.

@@ -38,7 +38,7 @@ pub(super) struct Replication {
     /// `None` without a replica, and after a failure.
     pub(super) replicator: Option<Replicator>,
     /// Why the replica of `epoch` failed, until it is dropped.
-    failure: Option<String>,
+    pub(super) failure: Option<String>,
     next_request_time: Option<Instant>,
     /// When the pause began, or the last keepalive was sent.
     keepalive_time: Option<Instant>,
