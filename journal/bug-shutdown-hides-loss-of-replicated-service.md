@@ -1,6 +1,7 @@
 # `agent --stop-instances` exited with 0 after a replicated service had lost both instances
 
-Found by an independent tester of the operator's tools, a model. Control had stopped, and both hosts then shut down.
+Found by a fixer, a model, from a tester's suspicion. Control had stopped, the replica was killed, and the holder then exited in a shutdown.
+The tester's own case, in which the replica gets SIGTERM, did not show it.
 
 **Cause.** The holder counted its replica as in sync until control dropped it.
 

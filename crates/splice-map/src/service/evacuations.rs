@@ -8,6 +8,10 @@ use crate::state::{Cluster, count_failure};
 
 const UNANSWERED_RELEASE_REASON: &str =
     "its holder does not answer control, so its replica stays on the host; force drops the replica";
+const HUNG_HOLDER_REASON: &str =
+    "its holder is hung, so its replica stays on the host; `service restart` fails over to it";
+const OLD_HOLDER_REASON: &str = "its holder does not answer control, and its library of release \
+     0.3.0 would stall without its replica, which stays on the host";
 
 /// Counts as one unfinished move of the evacuation `operation_id`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,16 +54,23 @@ impl ServiceRecord {
             && self.replication.get_query().is_some_and(|query| query.is_for_release())
     }
 
-    /// Drops the replica if that is forced. Otherwise the evacuations fail, because the replica may
+    /// Drops the replica if that is forced and safe. Otherwise the evacuations fail, because the replica may
     /// have the only state that can be recovered.
     pub(super) fn expire_evacuations(&mut self, cluster: &mut Cluster) {
-        if self.is_release_forced() {
+        let reason = if self.recovery.is_holder_hung() {
+            HUNG_HOLDER_REASON
+        } else if self.get_holder().is_some_and(|it| it.can_checkpoint_in_move.is_none()) {
+            // It cannot learn of the drop from a gateway.
+            OLD_HOLDER_REASON
+        } else if self.is_release_forced() {
             return self.drop_replica();
-        }
+        } else {
+            UNANSWERED_RELEASE_REASON
+        };
         for PendingEvacuation { operation_id, .. } in std::mem::take(&mut self.evacuations) {
             let operation = cluster.operations.get_mut(&operation_id);
             if let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) {
-                count_failure(operation, &self.spec.name, Some(UNANSWERED_RELEASE_REASON), false);
+                count_failure(operation, &self.spec.name, Some(reason), false);
                 cluster.finish_unwatched_operation(operation_id);
             }
         }

@@ -791,6 +791,7 @@ fn evacuation_of_a_replica_ends_if_its_holder_never_answers() {
     for (force, timeout_ms) in [(true, 10_000), (false, 60_000)] {
         let mut fleet = create_fleet();
         let (holder_id, replica) = get_pair(&fleet, "s0");
+        fleet.report(holder_id, InstanceReport::MoveProtection { can_checkpoint: true });
         let host = get_replica_host(&fleet, "s0");
         let request = splice_api::EvacuateRequest { force, ..Default::default() };
         let id = fleet.start_operation(Command::Evacuate { host, request }).operation_id.unwrap();
@@ -806,6 +807,31 @@ fn evacuation_of_a_replica_ends_if_its_holder_never_answers() {
         if !force {
             assert_contains(Some(operation.failures[0].reason.clone()), "does not answer");
         }
+    }
+}
+
+#[test]
+fn forced_evacuation_keeps_the_replica_of_a_hung_holder_or_an_old_library() {
+    for is_hung in [true, false] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        if is_hung {
+            fleet.report(holder_id, InstanceReport::MoveProtection { can_checkpoint: true });
+            let heartbeat = splice_api::InstanceHeartbeat {
+                unresponsive_ms: Some(20_000),
+                ..Default::default()
+            };
+            fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+            fleet.tick_for(300);
+            assert!(fleet.get_service("s0").is_hung);
+        }
+        let host = get_replica_host(&fleet, "s0");
+        let request = splice_api::EvacuateRequest { force: true, ..Default::default() };
+        let id = fleet.start_operation(Command::Evacuate { host, request }).operation_id.unwrap();
+        fleet.tick_for(10_500);
+        assert_eq!(fleet.get_instance_view(holder_id).replica, Some(replica), "{is_hung}");
+        let operation = fleet.map.get_operation(id).unwrap();
+        assert!(operation.finished_at_ms.is_some() && operation.failed_count == 1, "{operation:?}");
     }
 }
 
