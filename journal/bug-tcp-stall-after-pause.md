@@ -18,6 +18,10 @@ and remains. These did not end it:
 | Add the whole advertised window | Each of 12 runs left a client stalled, against one of three without it. |
 | Also shrink the buffer after the kernel has compacted its queue | No better. |
 
+In four later runs of the known issue's test, 1 of 1,600 clients stalled. Its buffer had reached the limit of 176 KiB with 157 kB of
+payload, so the added space had opened the window after all, presumably once the kernel compacted the queue. Following the payload's size
+instead of the queue's memory might prevent that. It was not tried.
+
 **Cost.** One system call for each event of a blocked client, and up to 48 KiB of kernel memory.
 
 **Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments`. The tester's workload
