@@ -8,7 +8,7 @@
 
 **Fix:** A forced drain withholds input only if the instance has run an asynchronous handler.
 
-**Cost:** An instance's first asynchronous handler gets only 40% of the freeze timeout if it starts after the drain.
+**Cost:** An instance's [first asynchronous handler](bug-forced-pause-interrupts-first-handler.md) got only 40% of the freeze timeout if it started after the drain.
 
 **Open:** A service with asynchronous handlers still stalls (`tests/known_bugs/scripts/forced_drain_stalls_during_copy.py`). Without the withholding, SIGTERM closes its clients, which is worse. A fix needs the sidecar to tell the library when the copy has converged.
 

@@ -373,3 +373,105 @@ def test_hold_of_an_early_freeze_hook_does_not_block_a_checkpoint() -> None:
 
     ticks = {1: asyncio.Event(), 2: asyncio.Event()}
     run_scenario(Holding, force_move)
+
+
+def test_forced_drain_withholds_the_input_of_an_async_handler_that_has_never_run() -> None:
+    class Asynchronous(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            pass
+
+    async def force_move(instance: LocalInstance) -> None:
+        await start_forced_drain(instance, 1000)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"late")
+        assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
+
+    run_scenario(Asynchronous, force_move)
+
+
+def test_checkpoint_waits_for_an_early_freeze_hook() -> None:
+    class Flushing(Echo):
+        is_flushed = False
+
+        def snapshot(self) -> bytes:
+            return b"flushed" if self.is_flushed else b""
+
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await ticks[stream].wait()
+
+        async def handle_freeze(self) -> None:
+            ticks[2].set()
+            await asyncio.sleep(0.3)
+            self.is_flushed = True
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+        await start_forced_drain(instance, 1000)
+        await asyncio.sleep(0.05)
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        ticks[1].set()
+        await ticks[2].wait()
+        await instance.send_event(Event.CHECKPOINT)
+        replies = dict([(await instance._replies.get())[::2] for _ in range(2)])
+        assert replies[Reply.SNAPSHOT].startswith(b"flushed")
+
+    ticks = {1: asyncio.Event(), 2: asyncio.Event()}
+    run_scenario(Flushing, force_move)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_queued_events_follow_handle_abort_and_precede_later_events(is_async: bool) -> None:
+    async def record_abort() -> None:
+        await asyncio.sleep(0.02)
+        calls.append(b"abort")
+
+    class Recording(Echo):
+        def handle_data(self, stream: int, data: bytes) -> Awaitable[object] | None:
+            calls.append(data)
+            return is_frozen.wait() if data == b"running" else None
+
+        def handle_freeze(self) -> None:
+            is_frozen.set()
+
+        def handle_abort(self) -> Awaitable[None] | None:
+            return record_abort() if is_async else calls.append(b"abort")
+
+    async def abort_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.DATA, 1, b"running")
+        await instance.send_event(Event.DATA, 1, b"queued")
+        await instance.copy_parts()
+        await instance.request_answer(Event.FREEZE, {})
+        await instance.send_event(Event.RESUME)
+        await instance.send_event(Event.DATA, 2, b"later")
+
+    calls: list[bytes] = []
+    is_frozen = asyncio.Event()
+    run_scenario(Recording, abort_move)
+    assert calls == [b"running", b"abort", b"queued", b"later"]
+
+
+def test_abort_lets_handle_freeze_finish_before_handle_abort() -> None:
+    class Flushing(Echo):
+        async def handle_freeze(self) -> None:
+            has_started.set()
+            await asyncio.sleep(0.05)
+            calls.append("freeze")
+
+        def handle_abort(self) -> None:
+            calls.append("abort")
+
+    async def abort_move(instance: LocalInstance) -> None:
+        await instance.copy_parts()
+        await instance.send_event(Event.DRAIN, TIMEOUT_S * 1000)
+        assert (await instance._replies.get()).type == Reply.DRAINED
+        await instance.send_event(Event.FREEZE)
+        await has_started.wait()
+        await instance.send_event(Event.RESUME)
+        await instance.wait_until_idle()
+        assert instance._replies.get_nowait().type == Reply.FAILED
+        assert instance._replies.empty()
+
+    calls: list[str] = []
+    has_started = asyncio.Event()
+    run_scenario(Flushing, abort_move)
+    assert calls == ["freeze", "abort"]

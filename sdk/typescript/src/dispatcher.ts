@@ -91,25 +91,33 @@ export class Dispatcher {
   }
 
   #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {
-    this.#endHandover();
+    const resumeEvents = this.#endHandover();
     // The holder of an earlier generation may have handled what a standby has received.
     if (instance.generation > 1)
       for (const it of this.state.subscriptions.values()) it.discardEarlyMessages();
+    resumeEvents();
     return this.#resumeInputAfter(this.service.handleActivate?.(instance), "handleActivate");
   }
 
   #handleResume(): Promise<unknown> | undefined {
-    this.#endHandover();
+    const resumeEvents = this.#endHandover();
     const handleAbort = async () => this.service.handleAbort?.();
     const logError = (error: unknown) => console.error("the service failed in handleAbort:", error);
-    return this.#resumeInputAfter(handleAbort().catch(logError), "handleAbort");
+    return this.#resumeInputAfter(handleAbort().catch(logError).then(resumeEvents), "handleAbort");
   }
 
-  #endHandover(): void {
-    this.#source?.abortMove();
+  /** Returns the function that resumes the events that the move has held back. */
+  #endHandover(): () => void {
+    const source = this.#source;
+    source?.abortMove();
     this.#source = undefined;
     this.state.dirtyParts = undefined;
     this.state.activateService();
+    return () => {
+      if (!source) return;
+      this.#clients.scheduler.resumeRequests();
+      this.#clients.scheduler.resumeQueues();
+    };
   }
 
   #resumeInputAfter(result: unknown, handlerName: string): Promise<unknown> | undefined {

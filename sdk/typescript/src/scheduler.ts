@@ -233,7 +233,7 @@ export class Scheduler {
     const acquireHold = () =>
       this.state.holds.acquireHold(description, () => {
         if (key > 0) this.context.interrupt(id);
-        // The queue's remaining events still precede the snapshot.
+        // The queue releases this hold once it is empty or suspended.
         hold = acquireHold();
         queue.abandonHandler();
       });
@@ -253,11 +253,7 @@ export class Scheduler {
     for (const event of queue.events) {
       const resumedHandler = this.state.requestHandlers.get(key)?.resumption;
       if (resumedHandler) await waitForHandler(resumedHandler);
-      // The target would not know to discard the input of a closed stream.
-      while (
-        this.#resumeCallbacks &&
-        (!this.state.closedInput.isClosed(key) || this.#isWithheldNotification(event.type))
-      ) {
+      while (this.#resumeCallbacks) {
         hold.release();
         await this.#waitForResumption();
         hold = acquireHold();

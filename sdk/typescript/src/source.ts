@@ -1,6 +1,7 @@
 /** Answers the steps of a handover on its source, and the checkpoints for a replica. */
 
 import { setTimeout } from "node:timers/promises";
+import { isAsyncFunction } from "node:util/types";
 
 import {
   callWhenIdle,
@@ -33,6 +34,30 @@ const FORCED_WAIT_FRACTION = 0.4;
 const REQUEST_DELAY_MS = 800;
 /** How long a forced drain waits for running handlers before it calls `handleFreeze`. */
 const FREEZE_HOOK_DELAY_MS = 200;
+
+const EVENT_HANDLER_NAMES: (keyof Service)[] = [
+  "handleWebSocketUpgrade",
+  "handleHttpRequest",
+  "handleHttpClose",
+  "handleOpen",
+  "handleData",
+  "handleMessage",
+  "handlePing",
+  "handlePong",
+  "handleFinish",
+  "handleClose",
+  "handleWritable",
+  "handleStatus",
+  "handleConnectionOpen",
+  "handleDatagram",
+  "handleStreamOpened",
+  "handleConnectionClose",
+  "handleTimer",
+];
+
+function hasAsyncHandler(service: Service): boolean {
+  return EVENT_HANDLER_NAMES.some((name) => isAsyncFunction(service[name]));
+}
 
 /** Runs the steps of one move or one replica in order, while other events are still read. */
 export class Source {
@@ -87,14 +112,12 @@ export class Source {
     if (this.#unansweredCount > 0 && holdCount > 0) {
       console.warn(`the move was aborted with ${holdCount} handlers or holds unfinished`);
     }
-    // The end of the replication must not thaw a service that a move has frozen.
-    const shouldResume = !this.isForReplica || this.#isCheckpointRunning;
     while (this.#unansweredCount > 0)
       this.#sendAnswer(Reply.Failed, Number(this.isForReplica), "the move was aborted");
     this.cancelSteps();
     this.state[this.#dirtyPartsField] = undefined;
-    if (!this.isForReplica) this.scheduler.resumeRequests();
-    if (shouldResume) this.#resumeService();
+    // A move's events wait for `handleAbort`, which the end of the replication must not overtake.
+    if (this.#isCheckpointRunning) this.#resumeService();
   }
 
   #resumeService(): void {
@@ -148,8 +171,8 @@ export class Source {
     if (cause && !isForced) throw new MoveRefusedError(cause);
     this.#checkBlocker();
     // Withheld input also waits for the copy rounds, which synchronous handlers need not do.
-    if (isForced && !this.service.isBusy && holds.hasHadEventWork)
-      await this.#finishYoungHandlers();
+    const mayStartWork = holds.hasHadEventWork || hasAsyncHandler(this.service);
+    if (isForced && !this.service.isBusy && mayStartWork) await this.#finishYoungHandlers();
     else if (!this.service.handleDrain) {
       this.scheduler.suspendRequests();
       const findRequest = () => [...this.state.requestHandlers.values()].find((it) => it.isRunning);
@@ -195,7 +218,13 @@ export class Source {
   async #callFreezeHook(): Promise<void> {
     if (this.#hasCalledFreeze) return;
     this.#hasCalledFreeze = true;
-    await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
+    // A checkpoint may overlap a drain, and the next attempt may begin before the hook has ended.
+    const hold = this.state.holds.acquireHold("handleFreeze");
+    try {
+      await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
+    } finally {
+      hold.release();
+    }
   }
 
   #checkBlocker(): void {

@@ -134,7 +134,8 @@ test("a forced move waits for a handler that has just started", async () => {
 for (const order of ["before", "after"]) {
   test(`a complete forced move answers a message from just ${order} its drain`, async () => {
     const driver = await ServiceDriver.start((context) => ({
-      handleMessage: async (stream) => context.send(stream, await sleep(600, "done")),
+      // Not declared `async`, so the drain lets the message reach the pause.
+      handleMessage: (stream) => sleep(600, "done").then((it) => context.send(stream, it)),
       snapshot: () => "",
       restore() {},
     }));
@@ -157,7 +158,7 @@ test("a service continues after an error in handleAbort", async () => {
   await waitUntil(() => driver.listOutput(1).includes("served"));
 });
 
-test("a forced drain withholds new input, and its pause ends a young hold", async () => {
+test("a forced drain withholds new input, and ends the hold of its freeze hook", async () => {
   let isHoldFinished = false;
   const driver = await ServiceDriver.start((context) => ({
     handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
@@ -184,4 +185,24 @@ test("a forced drain withholds new input, and its pause ends a young hold", asyn
   await waitUntil(() => driver.listOutput(2).includes("late"));
   await holder.waitUntilIdle();
   assert.deepEqual(driver.listOutput(1, [Command.SendText, Command.Interrupt]), [..."abcde"]);
+});
+
+test("the pause of a forced move ends a young hold", async () => {
+  let isHoldFinished = false;
+  let startHold = () => {};
+  const { holder } = await ServiceDriver.start((context) => {
+    startHold = () => {
+      const hold = context.hold();
+      setTimeout(() => {
+        isHoldFinished = true;
+        hold.release();
+      }, 4900).unref();
+    };
+    return { snapshot: () => `finished: ${isHoldFinished}`, restore() {} };
+  });
+  await holder.copyParts(Event.Prepare, 1);
+  await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
+  startHold();
+  const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
+  assert.match(`${payload}`, /finished: false/);
 });

@@ -37,6 +37,17 @@ test("a forced drain withholds input although no handler is running", async () =
   assert.deepEqual(driver.listOutput(1), []);
 });
 
+test("a forced drain withholds the input of an async handler that has never run", async () => {
+  const driver = await ServiceDriver.start(() => ({
+    ...STATELESS_SERVICE,
+    async handleMessage() {},
+  }));
+  await driver.holder.copyParts(Event.Prepare, 1);
+  await driver.holder.requestAnswer(Event.Drain, new Map());
+  await driver.sendMessage(1, "late");
+  assert.match(`${(await driver.holder.requestAnswer(Event.Freeze, new Map())).payload}`, /late/);
+});
+
 for (const hook of ["handleFreeze", "handleTimer"]) {
   test(`${hook} ends a handler's wait in a forced drain`, async () => {
     const waiters = new Map<number, (value?: unknown) => void>();

@@ -96,6 +96,8 @@ class Dispatcher:
                     self._replica.schedule_step(Event.PREPARE)
             case Event.RESUME:
                 self._source.abort_steps()
+                if self._source.is_in_freeze_hook:
+                    return self._handle_abort_after_freeze_hook()
                 return self._handle_abort()
             case Event.STOP:
                 return self._handle_stop(json.loads(payload))
@@ -109,22 +111,28 @@ class Dispatcher:
         await resolve_result(self._service.handle_activate(instance), "handle_activate")
         self._state.set_input_withheld(False)
 
-    def _handle_abort(self) -> Awaitable[None] | None:
+    async def _handle_abort_after_freeze_hook(self) -> None:
+        await self._source.finish_freeze_hook()
+        await self._handle_abort()
+
+    def _handle_abort(self) -> Awaitable[None]:
         """An aborted move costs no connection, so an error of the hook is only logged."""
 
-        async def finish_hook(awaitable: Awaitable[object]) -> None:
+        async def resume_events(awaitable: Awaitable[object] | None) -> None:
             try:
                 await resolve_result(awaitable, None)
             except SERVICE_ERRORS:
                 raise_if_cancelled()
                 logger.exception("handle_abort failed")
+            self._clients.scheduler.admit_events()
+            self._clients.scheduler.resume_queues()
+            await asyncio.sleep(0)  # Each queue's first event precedes the later frames.
 
         try:
-            awaitable = get_awaitable(self._service.handle_abort())
+            return resume_events(get_awaitable(self._service.handle_abort()))
         except SERVICE_ERRORS:
             logger.exception("handle_abort failed")
-            return None
-        return None if awaitable is None else finish_hook(awaitable)
+            return resume_events(None)
 
     async def _handle_stop(self, reason: StopReason) -> None:
         if reason in ("terminated", "finished"):

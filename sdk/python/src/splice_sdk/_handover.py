@@ -29,8 +29,8 @@ from ._blockers import (
 from ._encoding import encode_frame, encode_ids, encode_payload
 from ._frames import Event, Reply
 from ._scheduler import Scheduler
-from ._service import Service
-from ._state import InstanceState, MoveRefusedError, logger
+from ._service import Service, has_async_handler
+from ._state import Hold, InstanceState, MoveRefusedError, logger
 from ._subscriptions import SUBSCRIPTIONS_PART_KEY
 
 # One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
@@ -39,6 +39,8 @@ SLICE_DURATION_S = 0.001
 MAX_SNAPSHOT_ATTEMPTS = 5
 # How long a forced drain waits for running handlers before it calls `handle_freeze`.
 FREEZE_HOOK_DELAY_S = 0.2
+# How far an aborted `handle_freeze` may exceed the freeze timeout. Clients stall for under 2 s.
+FREEZE_HOOK_GRACE_S = 0.8
 # Replication starts only after the handlers and holds of this age have ended.
 SLOW_HOLD_AGE_S = 1.0
 SLOW_HOLD_POLL_INTERVAL_S = 0.02
@@ -62,6 +64,8 @@ class Source:
         # The `Failed` frame for the first error of this move. It answers every later request.
         self._failure: bytes | None = None
         self._has_called_freeze = False
+        # While an `async` `handle_freeze` runs: its task, and when an abort may cancel it.
+        self._running_hook: tuple[asyncio.Task[None], float] | None = None
 
     def schedule_step(self, event: int) -> None:
         self._steps.append(event)
@@ -78,7 +82,24 @@ class Source:
                     encode_frame(Reply.FAILED, self._failure_id, "the move was aborted")
                 )
         self._end_tracking()
+        if self._running_hook:
+            self._task = None  # The step ends after the hook. See `finish_freeze_hook`.
         self.cancel_steps()
+
+    @property
+    def is_in_freeze_hook(self) -> bool:
+        return self._running_hook is not None
+
+    async def finish_freeze_hook(self) -> None:
+        """Wait for the hook of an aborted move, which a cancellation could leave half done."""
+        if self._running_hook:
+            (task, deadline), self._running_hook = self._running_hook, None
+            await asyncio.wait([task], timeout=deadline - time.monotonic())
+            if task.cancel():
+                logger.warning(
+                    "handle_freeze is cancelled, because it outlasted the freeze timeout"
+                )
+                await run_queued_callbacks()
 
     def _start_tracking(self) -> OrderedDict[int, None]:
         self._state.dirty_parts = OrderedDict()
@@ -90,10 +111,9 @@ class Source:
     def _end_tracking(self) -> None:
         self._state.dirty_parts, self._state.is_move_forced = None, False
         self._has_called_freeze = False
-        self._scheduler.admit_events()
         if self._state.subscriptions:
             self._state.subscriptions.end_move()
-        self._resume_service()
+        self._activate_service()  # The queued events wait for `handle_abort`.
 
     def cancel_steps(self) -> None:
         if self._task:
@@ -123,6 +143,9 @@ class Source:
 
     def _resume_service(self) -> None:
         self._scheduler.resume_queues()
+        self._activate_service()
+
+    def _activate_service(self) -> None:
         self._state.activate_service()
         self._state.set_input_withheld(False)
 
@@ -153,7 +176,9 @@ class Source:
         """The pause of a forced move would interrupt a handler that starts before it."""
         service, state = self._service, self._state
         # Withheld input also waits for the copy rounds, which synchronous handlers need not do.
-        may_start_work = service._freezes_in_drain and state.has_finished_event_work
+        may_start_work = service._freezes_in_drain and (
+            state.has_finished_event_work or has_async_handler(service)
+        )
         if not (may_start_work or has_young_event_work(state)):
             return
         has_hook = service._freezes_in_drain and (
@@ -166,7 +191,8 @@ class Source:
         earlier_holds = set(state.holds)
         if has_hook and has_young_event_work(state):
             self._scheduler.withhold_notifications()
-            await self._call_freeze_hook()
+            with Hold(state, "handle_freeze").acquire():  # A checkpoint may overlap the drain.
+                await self._call_freeze_hook()
         hook_holds = {hold for hold in state.holds.keys() - earlier_holds if not hold.is_event_work}
         await wait_for_event_work(state)
         # They would block a replica's checkpoint, and so the pause that is meant to end them.
@@ -215,7 +241,17 @@ class Source:
     async def _call_freeze_hook(self) -> None:
         if not self._has_called_freeze:
             self._has_called_freeze = True
-            await resolve_result(self._service.handle_freeze(), "handle_freeze")
+            deadline = time.monotonic() + self._state.freeze_timeout_s + FREEZE_HOOK_GRACE_S
+            # An adapter's hook only waits, so an abort cancels it at once.
+            hook = (
+                (self._task, deadline) if self._task and self._service._freezes_in_drain else None
+            )
+            self._running_hook = hook
+            try:
+                await resolve_result(self._service.handle_freeze(), "handle_freeze")
+            finally:
+                if self._running_hook is hook:
+                    self._running_hook = None
             self._raise_if_aborted()
 
     async def _end_holds(self, start_time: float) -> None:

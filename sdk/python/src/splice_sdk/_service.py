@@ -2,6 +2,7 @@
 
 # ruff: noqa: B027 (an empty handler is an optional one)
 
+import inspect
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterable, Awaitable, Iterable
 
@@ -19,6 +20,8 @@ from ._types import (
     StreamInfo,
     StreamStatus,
 )
+
+LIFECYCLE_HOOKS = {f"handle_{it}" for it in ("activate", "drain", "freeze", "abort", "stop")}
 
 
 class Service(ABC):
@@ -146,3 +149,9 @@ class Service(ABC):
 
     def handle_timer(self, key: int) -> Completion:
         """A timer of `Context.set_timer` expired."""
+
+
+def has_async_handler(service: Service) -> bool:
+    """Return whether a handler of a client's or timer's event is declared `async`."""
+    names = {name for name in vars(Service) if name.startswith("handle_")} - LIFECYCLE_HOOKS
+    return any(inspect.iscoroutinefunction(getattr(service, name)) for name in names)

@@ -1,0 +1,72 @@
+// The order of `handleFreeze`, `handleAbort`, client events and snapshots.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Event } from "../src/frames.js";
+import { decodeFrames } from "../src/testing/instance.js";
+import { ServiceDriver, waitUntil } from "./adapter-instances.js";
+
+const STATELESS_SERVICE = { snapshot: () => "", restore() {} };
+
+test("the close of a stream that its handler closed does not follow handleFreeze", async () => {
+  let finishHandler = (_?: unknown) => {};
+  const driver = await ServiceDriver.start((context) => ({
+    ...STATELESS_SERVICE,
+    handleMessage(stream) {
+      context.close(stream);
+      return new Promise((resolve) => (finishHandler = resolve));
+    },
+    handleFreeze: () => finishHandler(),
+  }));
+  await driver.sendMessage(1);
+  await driver.sendMessage(1, "discarded");
+  await driver.closeStream(1);
+  await driver.holder.copyParts(Event.Prepare, 0);
+  const { payload } = await driver.holder.requestAnswer(Event.Freeze, new Map());
+  assert.deepEqual(
+    decodeFrames(payload.subarray(0, -8)).map(({ type }) => type),
+    [Event.Close],
+  );
+});
+
+test("queued events wait for an asynchronous handleAbort", async () => {
+  const calls: string[] = [];
+  let finishHandler = (_?: unknown) => {};
+  const driver = await ServiceDriver.start(() => ({
+    ...STATELESS_SERVICE,
+    handleMessage(_, message) {
+      calls.push(`${message}`);
+      if (message === "running") return new Promise((resolve) => (finishHandler = resolve));
+    },
+    handleFreeze: () => finishHandler(),
+    handleAbort: () => sleep(20).then(() => calls.push("abort")),
+  }));
+  await driver.sendMessage(1, "running");
+  await driver.sendMessage(1, "queued");
+  await driver.holder.copyParts(Event.Prepare, 0);
+  await driver.holder.requestAnswer(Event.Freeze, new Map());
+  await driver.holder.sendEvent(Event.Resume);
+  await driver.sendMessage(2, "later");
+  assert.deepEqual(calls, ["running", "abort", "queued", "later"]);
+});
+
+test("a snapshot waits for the handleFreeze of an aborted attempt", async () => {
+  let [callCount, finishedCount] = [0, 0];
+  const { holder } = await ServiceDriver.start(() => ({
+    ...STATELESS_SERVICE,
+    snapshot: () => `finished ${finishedCount}`,
+    async handleFreeze() {
+      if (++callCount === 1) await sleep(200);
+      finishedCount++;
+    },
+  }));
+  await holder.copyParts(Event.Prepare, 0);
+  const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
+  await waitUntil(() => callCount === 1);
+  await holder.sendEvent(Event.Resume);
+  await aborted;
+  await holder.copyParts(Event.Prepare, 0);
+  assert.match(`${(await holder.requestAnswer(Event.Freeze, new Map())).payload}`, /finished 2/);
+});
