@@ -7,6 +7,7 @@ import asyncio
 import json
 
 from libraries_support import check_control, report_result
+
 from splice_sdk import Service
 from splice_sdk._frames import Event
 from splice_sdk.testing._instance import LocalInstance

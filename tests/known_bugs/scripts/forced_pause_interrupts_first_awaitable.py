@@ -6,6 +6,7 @@ The sidecar is scripted, so that the message falls between the drain and the pau
 import asyncio
 
 from libraries_support import check_control, report_result
+
 from splice_sdk import Service
 from splice_sdk._frames import Command, Event
 from splice_sdk.testing._instance import LocalInstance
