@@ -426,18 +426,23 @@ def test_queued_events_follow_handle_abort_and_precede_later_events(is_async: bo
         calls.append(b"abort")
 
     class Recording(Echo):
-        def handle_data(self, stream: int, data: bytes) -> Awaitable[object] | None:
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await is_frozen.wait()
+
+        def handle_data(self, stream: int, data: bytes) -> None:
             calls.append(data)
-            return is_frozen.wait() if data == b"running" else None
 
         def handle_freeze(self) -> None:
             is_frozen.set()
 
         def handle_abort(self) -> Awaitable[None] | None:
-            return record_abort() if is_async else calls.append(b"abort")
+            if is_async:
+                return record_abort()
+            calls.append(b"abort")
+            return None
 
     async def abort_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.DATA, 1, b"running")
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"running")
         await instance.send_event(Event.DATA, 1, b"queued")
         await instance.copy_parts()
         await instance.request_answer(Event.FREEZE, {})
@@ -447,7 +452,7 @@ def test_queued_events_follow_handle_abort_and_precede_later_events(is_async: bo
     calls: list[bytes] = []
     is_frozen = asyncio.Event()
     run_scenario(Recording, abort_move)
-    assert calls == [b"running", b"abort", b"queued", b"later"]
+    assert calls == [b"abort", b"queued", b"later"]
 
 
 def test_abort_lets_handle_freeze_finish_before_handle_abort() -> None:
@@ -475,3 +480,28 @@ def test_abort_lets_handle_freeze_finish_before_handle_abort() -> None:
     has_started = asyncio.Event()
     run_scenario(Flushing, abort_move)
     assert calls == ["freeze", "abort"]
+
+
+def test_open_that_waits_for_its_connection_does_not_follow_handle_freeze() -> None:
+    class Checking(Echo):
+        async def handle_connection_open(self, connection: int, info: object) -> None:
+            await is_frozen.wait()
+
+        def handle_open(self, stream: int, info: object) -> None:
+            self.context.send(stream, b"welcome")
+
+        def handle_freeze(self) -> None:
+            is_frozen.set()
+
+    async def abort_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.CONNECTION_OPEN, 1, "{}")
+        await instance.send_event(Event.OPEN, 2, '{"connection": 1}')
+        await instance.send_event(Event.DATA, 2, b"a")
+        await instance.copy_parts()
+        events = (await instance.request_answer(Event.FREEZE, {})).payload[:-8]
+        assert [frame.type for frame in decode_frames(events)] == [Event.OPEN, Event.DATA]
+        await instance.send_event(Event.RESUME)
+        await instance.wait_until_idle()
+
+    is_frozen = asyncio.Event()
+    assert [it.payload for it in run_scenario(Checking, abort_move)] == [b"welcome", b"a"]

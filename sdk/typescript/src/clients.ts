@@ -104,7 +104,10 @@ export class ClientEvents {
       this.#refusedStreams.add(stream);
       this.state.closedInput.closeInput(stream);
     };
-    return this.#openingHandlers.get(connection)?.then(callHandler) ?? callHandler();
+    const callUnlessSuspended = () =>
+      this.scheduler.requeueIfSuspended(stream, Event.Open, Buffer.from(JSON.stringify(info))) ||
+      callHandler();
+    return this.#openingHandlers.get(connection)?.then(callUnlessSuspended) ?? callHandler();
   }
 
   #trackClosingStream(stream: number): void {

@@ -151,6 +151,18 @@ export class Scheduler {
     this.#resumeCallbacks = undefined;
   }
 
+  /** Puts back the running event of `key`, which the service has not seen, and returns true. */
+  requeueIfSuspended(key: number, type: Event, payload: Buffer): boolean {
+    const queue = this.#queues.get(key);
+    if (!this.#resumeCallbacks || !queue) return false;
+    // `#runQueue` iterates this set, so it must stay the same object.
+    const events = [{ type, payload }, ...queue.events];
+    queue.events.clear();
+    for (const event of events) queue.events.add(event);
+    queue.sizeBytes += EVENT_OVERHEAD_BYTES + payload.length;
+    return true;
+  }
+
   discardEvents(key: number): void {
     this.#queues.get(key)?.events.clear();
   }

@@ -70,3 +70,27 @@ test("a snapshot waits for the handleFreeze of an aborted attempt", async () => 
   await holder.copyParts(Event.Prepare, 0);
   assert.match(`${(await holder.requestAnswer(Event.Freeze, new Map())).payload}`, /finished 2/);
 });
+
+test("an open that waits for its connection does not follow handleFreeze", async () => {
+  const calls: string[] = [];
+  let finishHandler = (_?: unknown) => {};
+  const { holder } = await ServiceDriver.start(() => ({
+    ...STATELESS_SERVICE,
+    handleConnectionOpen: () => new Promise((resolve) => (finishHandler = resolve)),
+    handleOpen: () => void calls.push("open"),
+    handleData: () => void calls.push("data"),
+    handleFreeze: () => finishHandler(),
+  }));
+  await holder.sendEvent(Event.ConnectionOpen, 1, Buffer.from("{}"));
+  await holder.sendEvent(Event.Open, 2, Buffer.from('{"connection": 1}'));
+  await holder.sendEvent(Event.Data, 2, Buffer.from("a"));
+  await holder.copyParts(Event.Prepare, 0);
+  const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
+  assert.deepEqual(
+    decodeFrames(payload.subarray(0, -8)).map(({ type }) => type),
+    [Event.Open, Event.Data],
+  );
+  await holder.sendEvent(Event.Resume);
+  await holder.waitUntilIdle();
+  assert.deepEqual(calls, ["open", "data"]);
+});

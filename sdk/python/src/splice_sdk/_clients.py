@@ -116,6 +116,8 @@ class ClientEvents:
         def open_unless_refused() -> object:
             if info.get(REFUSED_KEY) or (task and (task.cancelled() or task.exception())):
                 self.scheduler.closed_ids.add(connection)
+            if task and self.scheduler.requeue_if_suspended(stream, Event.OPEN, payload):
+                return None
             if connection not in self.scheduler.closed_ids:
                 return self._service.handle_open(stream, info)
             self._refused_streams.add(stream)

@@ -144,6 +144,14 @@ class Scheduler:
     def admit_events(self) -> None:
         self._withheld_events = set()
 
+    def requeue_if_suspended(self, key: int, event: int, payload: bytes) -> bool:
+        """Put back the running event of `key`, which the service has not seen, and return True."""
+        if self._resumed.is_set() or not (queue := self._queues.get(key)):
+            return False
+        queue.events.appendleft((event, payload))
+        queue.size_bytes += EVENT_OVERHEAD_BYTES + len(payload)
+        return True
+
     def discard_events(self, key: int) -> None:
         if queue := self._queues.get(key):
             queue.events.clear()
