@@ -69,7 +69,7 @@ DECK = [{"rank": it} for it in range(200)]
 random.shuffle(DECK)
 TILES = {Tile(it) for it in "abcdefgh"}
 GRID, OWNERS = {(0, 1): Tile("x")}, {Tile("y"): ["ann"]}
-PROCESS_ID = os.getpid()
+PROCESS_ID, EMPTY = os.getpid(), object()
 HEADERS, options = {"http": {}}, types.SimpleNamespace()
 HEADERS["http"]["key"] = signer.copy = options.key = app.state.key = KEY
 def set_key(target):
@@ -84,6 +84,7 @@ CONSTANTS = ["KEY_BYTES", "CONFIGURATION", "vars(signer)", "ROOMS", "DECK", "app
 CONSTANTS += ["HEADERS", "options", "app.state.key", "DELAY_S"]
 # What the state refers to, and an expression that is true while it is that object.
 REFERENCES = {
+    "EMPTY": "%s is EMPTY",
     "DECK[0]": "%s is DECK[0]",
     "next(iter(TILES))": "%s in TILES",
     "GRID[0, 1]": "%s is GRID[0, 1]",

@@ -51,6 +51,23 @@ def test_timer_that_the_target_does_not_activate_resets(cluster: Cluster, progra
         assert_reset(client)
 
 
+def test_timer_of_only_the_first_activation_resets(cluster: Cluster, program: str) -> None:
+    with run_service(cluster, "first-holder", program, "first-holder") as connect:
+        client = connect()
+        assert client.send_request("total") == "100"
+        cluster.run_command("move", "first-holder")
+        assert_reset(client)
+
+
+def test_interrupted_timer_that_reaches_a_hub_resets_all(cluster: Cluster, program: str) -> None:
+    with run_service(cluster, "hub", program, "hub") as connect:
+        bystander = connect()
+        assert bystander.send_request("total") == "100"
+        assert connect().send_request("hang") == "started"
+        cluster.run_command("move", "hub", "--force")
+        assert_reset(bystander)
+
+
 def test_move_keeps_a_periodic_timer_and_a_batched_reply(cluster: Cluster, program: str) -> None:
     with run_service(cluster, "periodic", program, "periodic") as connect:
         client = connect()
@@ -60,7 +77,7 @@ def test_move_keeps_a_periodic_timer_and_a_batched_reply(cluster: Cluster, progr
             assert client.connection.recv(100) == b"reply\n"
 
 
-@pytest.mark.parametrize("variant", ["plain", "marshaler", "locking-state", "shared-ledger", "hub"])
+@pytest.mark.parametrize("variant", ["plain", "marshaler", "locking-state", "shared-ledger"])
 def test_handler_without_a_mutex_resets_no_bystander(
     cluster: Cluster, program: str, variant: str
 ) -> None:

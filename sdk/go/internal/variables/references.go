@@ -101,9 +101,6 @@ type referenceWalker struct {
 	ids           map[uintptr]uint64
 	visited       map[uintptr]bool
 	remainingCost int
-	// skipsRegistries excludes the collections of a struct that another struct leads to, as a client does to its hub.
-	skipsRegistries bool
-	structDepth     int
 }
 
 // visitAddress returns whether address is new, and no connection.
@@ -136,20 +133,17 @@ func (w *referenceWalker) searchValue(valueType dwarf.Type, address uintptr) {
 			if target := readWord(address + wordBytes); w.ids[target] != 0 {
 				w.visitAddress(target)
 			}
-		case w.skipsRegistries && w.structDepth > 1 && (isSlice(valueType) || mapPattern.MatchString(valueType.StructName)):
 		case isSlice(valueType):
 			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
 			w.searchElements(elementType, readWord(address), readWord(address+wordBytes))
 		case mapPattern.MatchString(valueType.StructName):
 			mapReader{&w.remainingCost, w.searchEntry}.readMap(valueType, address)
 		case !strings.HasPrefix(valueType.StructName, libraryPath+"."):
-			w.structDepth++
 			for _, field := range valueType.Field {
 				if w.canHoldConnection(field.Type) && !w.IsIgnored(field.Name) {
 					w.searchValue(field.Type, address+uintptr(field.ByteOffset))
 				}
 			}
-			w.structDepth--
 		}
 	}
 }

@@ -64,9 +64,9 @@ func (s *Set) ListPendingTimers() (pending []Timer) {
 }
 
 // FindCapturedConnections returns the values of ids for the connections that timer has captured.
-// With isIndirect, it also searches the captured structs and collections, but not a hub's registry behind them.
+// With isIndirect, it also searches the captured structs and collections.
 func (s *Set) FindCapturedConnections(timer Timer, ids map[uintptr]uint64, isIndirect bool) []uint64 {
-	w := referenceWalker{Set: s, ids: ids, visited: map[uintptr]bool{}, remainingCost: timerSearchCost, skipsRegistries: true}
+	w := referenceWalker{Set: s, ids: ids, visited: map[uintptr]bool{}, remainingCost: timerSearchCost}
 	ignoreFaults(func() {
 		captures := map[string]variable{}
 		s.closures.addCaptures(captures, timer.closure, maxClosureDepth)

@@ -69,6 +69,8 @@ type Set struct {
 	types                    typeIndex
 	closures                 closureReader
 	functionHashes           map[uintptr]uint64
+	// FunctionNames has the qualified names of the application's functions.
+	FunctionNames map[string]bool
 	// handler keeps the captured variables alive.
 	handler any
 }
@@ -101,7 +103,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
 	s := &Set{Names: ignoredNames, values: map[string]variable{}, holderTypes: map[dwarf.Type]bool{}, handler: handler}
 	s.typeKinds, s.functionHashes = map[dwarf.Type]typeKind{}, map[uintptr]uint64{}
-	s.types.offsets = map[uintptr]dwarf.Offset{}
+	s.types.offsets, s.FunctionNames = map[uintptr]dwarf.Offset{}, map[string]bool{}
 	if state != nil {
 		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}
@@ -140,7 +142,7 @@ func (s *Set) readEntries(data *dwarf.Data, loadOffset uintptr, locals map[strin
 				entries.SkipChildren()
 			}
 		case entry.Tag == dwarf.TagSubprogram && isApplication:
-			functionName = name
+			functionName, s.FunctionNames[name] = name, true
 		case !isVariable:
 			entries.SkipChildren()
 		case len(location) != 9 || location[0] != addressOperation:

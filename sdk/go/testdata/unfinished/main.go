@@ -250,6 +250,13 @@ func main() {
 			}
 			return nil
 		}
+	case "first-holder":
+		server.HandleActivate = func(_ *splice.Context, info splice.InstanceInfo) error {
+			if info.Activation == "fresh" {
+				repeatHourly()
+			}
+			return nil
+		}
 	case "periodic":
 		server.HandleActivate = func(*splice.Context, splice.InstanceInfo) error { repeatReport(); return nil }
 	case "asynchronous":

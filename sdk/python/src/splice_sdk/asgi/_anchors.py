@@ -68,7 +68,8 @@ class Anchors:
 
     def find_path(self, value: object) -> Path | None:
         for key in self._keys.get(id(value), ()):
-            if key in self.moved_keys or get_kind(type(value)) not in CONTAINER_KINDS:
+            has_identity = get_kind(type(value)) in CONTAINER_KINDS or type(value) is object
+            if key in self.moved_keys or not has_identity:
                 continue
             if key not in self._parents:
                 self._parents[key] = self._index_objects(key)
