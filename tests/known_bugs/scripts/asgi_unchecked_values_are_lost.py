@@ -17,9 +17,33 @@ SIGNING_KEY, state = %s, {}
 def run_step():
     return "valid" if state.setdefault("token", SIGNING_KEY) == SIGNING_KEY else "invalid"
 """
+DEFAULT_SOURCE = """
+import dataclasses, secrets
+
+@dataclasses.dataclass
+class Settings:
+    key: str = secrets.token_hex()
+
+state = {}
+
+def run_step():
+    return "valid" if state.setdefault("token", Settings().key) == Settings().key else "invalid"
+"""
+SEAT_SOURCE = """
+class Tile:
+    pass
+
+EMPTY = Tile()
+state = {"seats": [EMPTY] * 4}
+
+def run_step():
+    return "free" if state["seats"][0] is EMPTY else "taken"
+"""
 CASES = {
-    "clock": (SOURCE % "time.time_ns()", "valid valid valid"),
+    "clock": (SOURCE % "(time.time_ns(), 1)", "valid valid valid"),
     "library": (SOURCE % "tempfile.mktemp()", "valid valid valid"),
+    "seat": (SEAT_SOURCE, "free free free"),
+    "default": (DEFAULT_SOURCE, "valid valid valid"),
 }
 ENDPOINT_SOURCE = """
 import asyncio, uuid
@@ -27,7 +51,7 @@ from fastapi import FastAPI, WebSocket
 from starlette.datastructures import MutableHeaders
 from splice_sdk import asgi
 
-app, senders, state = FastAPI(), [], {"history": []}
+app, state = FastAPI(), {"history": []}
 
 @app.websocket("/identifier")
 async def send_identifier(websocket: WebSocket):
@@ -45,22 +69,28 @@ async def send_size(websocket: WebSocket):
             names.append("name", text)
         await websocket.send_text(str(len(names)))
 
-@app.websocket("/sender")
-async def register_sender(websocket: WebSocket):
+@app.websocket("/event")
+async def send_flag(websocket: WebSocket):
     await websocket.accept()
-    websocket.label = "unset"
-    senders.append(websocket)
-    await asyncio.Event().wait()
-
-@app.websocket("/send-only")
-async def send_label(websocket: WebSocket):
-    await websocket.accept()
+    is_muted = asyncio.Event()
     async for text in websocket.iter_text():
-        while not senders:
-            await asyncio.sleep(0.01)
         if text == "set":
-            senders[0].label = text
-        await websocket.send_text(senders[0].label)
+            is_muted.set()
+        await websocket.send_text(str(is_muted.is_set()))
+
+def create_counter(count):
+    def add_count(step):
+        nonlocal count
+        count += step
+        return count
+    return add_count
+
+@app.websocket("/closure")
+async def send_count(websocket: WebSocket):
+    await websocket.accept()
+    add_count = create_counter(0)
+    async for text in websocket.iter_text():
+        await websocket.send_text(str(add_count(text == "set")))
 
 def add_words(history, text):
     history.update(text.split())
@@ -89,10 +119,10 @@ asgi.run(app, state=state)
 def find_changed_endpoints(has_move):
     """Returns the endpoints whose reply to "get" differs from their earlier reply to "set"."""
     changes = {}
-    for path in ("identifier", "third-party", "send-only", "task"):
+    for path in ("identifier", "third-party", "event", "closure", "task"):
         name = f"{path}-{int(has_move)}"
         url = cluster.create_python_service(name, ENDPOINT_SOURCE)
-        with connect_websocket(f"{url}/sender"), connect_websocket(f"{url}/{path}") as client:
+        with connect_websocket(f"{url}/{path}") as client:
             client.send("set")
             expected = receive_message(client, 30)
             if has_move:
