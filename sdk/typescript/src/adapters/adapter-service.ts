@@ -15,7 +15,7 @@ import type {
   Service,
   ServiceSettings,
 } from "../service.js";
-import { assignContents, copyContainer, listContainers } from "./containers.js";
+import { saveContainers } from "./containers.js";
 import type { HttpConnection } from "./http-connection.js";
 import { emitRequest, HttpRequests, type RequestEvent } from "./http-requests.js";
 import { Timers, type TimersRecord } from "./movable-timers.js";
@@ -25,17 +25,18 @@ import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
 import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
-import { checkValue, findProblem } from "./value-graph.js";
+import { checkValue, findProblem, isMovable } from "./value-graph.js";
 import { describeLoop } from "./variables/loop-variables.js";
 import { runInSlices } from "./variables/steps.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
-import { ModuleTimeouts, type TimeoutRecord } from "./work/module-timeouts.js";
+import { ModuleTimeouts, type TimeoutHistory, type TimeoutRecord } from "./work/module-timeouts.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { finishStartup, resumeConsumers, resumeSharedConsumers } from "./work/queue-consumers.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
+import { RepeatedEffects } from "./work/repeated-effects.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
 import { resumeTimers, scanSubjects, snapshotTimers } from "./work/timers.js";
 import { promoteYoungObjects } from "./young-generation.js";
@@ -88,6 +89,7 @@ interface Snapshot<Connections> extends RecoveryRecord {
   windows?: WindowRecord[];
   aliases?: Alias[];
   repeatedTimeouts?: TimeoutRecord[];
+  timeoutHistory?: TimeoutHistory;
 }
 
 /** Each connection is a part. `Connections` holds what can change without the adapter's notice. */
@@ -105,6 +107,7 @@ export abstract class AdapterService<Connections> implements Service {
   #callbackTimeoutMs: number;
   #initialKeys: string[];
   #moduleTimeouts: ModuleTimeouts;
+  #repeatedEffects: RepeatedEffects;
   #isForced = false;
   /** On a target, the parts since the last `promoteYoungObjects`. */
   #youngPartCount = 0;
@@ -148,7 +151,14 @@ export abstract class AdapterService<Connections> implements Service {
     if (this.#parts) this.#parts.context = context;
     this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
     this.#timers.attachContext(context);
-    this.#moduleTimeouts = new ModuleTimeouts(this.work);
+    this.#moduleTimeouts = new ModuleTimeouts(this.work, (location) =>
+      this.#repeatedEffects.startRun(location, [
+        this.saveState(),
+        this.#saveSockets(),
+        this.#timers.saveTimers(),
+      ]),
+    );
+    this.#repeatedEffects = new RepeatedEffects(this.work, options, this.#parts);
     context.state.callExternalHandler = (handler) => {
       ignoreCurrentInput();
       return this.work.serviceOwner.callFunction(handler);
@@ -171,6 +181,7 @@ export abstract class AdapterService<Connections> implements Service {
   protected abstract restoreConnectionPart(key: number, part: Buffer | undefined): void;
   /** Returns the connections of the part `key`, each with the application's values on it. */
   protected abstract listConnectionValues(key: number): [Owner, unknown][];
+  protected abstract collectSocketProperties(socket: object): object | undefined;
   protected abstract listOwners(): Owner[];
   protected abstract snapshotConnections(): Connections;
   /** Registers all restored connections with the framework. Returns what calls their listeners. */
@@ -294,6 +305,7 @@ export abstract class AdapterService<Connections> implements Service {
         endedModuleTimers,
       },
       repeatedTimeouts,
+      timeoutHistory: this.#moduleTimeouts.describeHistory(),
       loops: new Map(
         this.listOwners().flatMap((owner) => {
           const loop = describeLoop(owner);
@@ -327,7 +339,7 @@ export abstract class AdapterService<Connections> implements Service {
       if (get && !set) Reflect.deleteProperty(movedState, key);
     Object.assign(state, movedState);
     for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
-    this.#moduleTimeouts.restoreTimeouts(snapshot.repeatedTimeouts ?? []);
+    this.#moduleTimeouts.restoreTimeouts(snapshot.repeatedTimeouts ?? [], snapshot.timeoutHistory);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
     const recovery = new Recovery(this.work, snapshot, startTime, this.#variableCheck);
@@ -337,29 +349,27 @@ export abstract class AdapterService<Connections> implements Service {
     if (restore && (hookValue || !this.options.snapshot || !snapshot.omissions?.length))
       await this.work.serviceOwner.callFunction(restore, this.options, hookValue);
     this.#recovery = recovery;
-    await recovery.restoreListeners(callListeners);
+    const verifyTimeouts = () =>
+      this.#repeatedEffects.verifyRuns(() => this.#moduleTimeouts.repeatTimeouts(true));
+    // Only a change of what the hooks move cannot be undone, and a forced move must not fail.
+    const canRefuse = !isForced && (this.options.snapshot || this.#parts);
+    await recovery.restoreListeners(callListeners, canRefuse ? verifyTimeouts : undefined);
   }
 
   async handleActivate(instance: InstanceInfo): Promise<void> {
     const subscriptions = [...this.context.state.subscriptions.values()];
     const lossCauses = subscriptions.flatMap((it) => it.lossCause ?? []);
-    const repeatTimeouts = () =>
-      this.#moduleTimeouts.repeatTimeouts(() => {
-        const [undoState, undoTimers] = [this.saveState(), this.#timers.saveTimers()];
-        return () => {
-          undoState();
-          undoTimers();
-        };
-      });
     await this.#recovery?.finishRecovery(lossCauses, () => {
       resumeSharedConsumers();
-      return repeatTimeouts();
+      return this.#moduleTimeouts.resumeAwaitedTimers();
     });
     this.#recovery = undefined;
     this.#parts?.forgetKeys();
     resumeConsumers();
     this.#timers.startInitialTimers();
-    const repetition = repeatTimeouts();
+    const repetition = this.#moduleTimeouts
+      .repeatTimeouts()
+      .then(() => this.#moduleTimeouts.resumeStartedTimers());
     resumeTimers(this.work.listTimers());
     const { handleActivate } = this.options;
     if (handleActivate) {
@@ -430,10 +440,26 @@ export abstract class AdapterService<Connections> implements Service {
 
   /** Returns the function that undoes all changes of `state` from now on. */
   protected saveState(): () => void {
-    const containers = listContainers(this.options.state ?? {});
-    const copies = containers.map(copyContainer);
+    return saveContainers(this.options.state ?? {});
+  }
+
+  /** Like `saveState`, for the application's properties of the sockets. */
+  #saveSockets(): () => void {
+    const sockets = this.listOwners().flatMap(({ connection }) => connection.socket ?? []);
+    const savedProperties = sockets.map((it) => this.collectSocketProperties(it) ?? {});
+    const undoChanges = saveContainers(savedProperties);
     return () => {
-      for (const [index, copy] of copies.entries()) assignContents(containers[index], copy);
+      undoChanges();
+      for (const [index, socket] of sockets.entries()) {
+        const properties = savedProperties[index];
+        for (const [key, value] of Object.entries(this.collectSocketProperties(socket) ?? {}))
+          if (!Object.hasOwn(properties, key) && isMovable(value))
+            Reflect.deleteProperty(socket, key);
+        for (const [key, value] of Object.entries(properties)) {
+          // A new timer or function replaces a placeholder, and belongs to this process.
+          if (isMovable(Reflect.get(socket, key))) Reflect.set(socket, key, value);
+        }
+      }
     };
   }
 

@@ -18,6 +18,8 @@ export interface TimersRecord {
 export class Timers<Handlers extends Record<string, (...values: never[]) => unknown>> {
   #record: TimersRecord = { nextId: 1, entries: new Map() };
   #context?: Context;
+  /** Above 0 from `saveTimers` until its undo. */
+  #firstClearableId = 0;
   /** By id, the timers that were set without an adapter. */
   #localTimers = new Map<number, { timer: NodeJS.Timeout; deadline: number }>();
 
@@ -46,7 +48,7 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
   }
 
   clear(id: number | undefined): void {
-    if (id === undefined || !this.#record.entries.delete(id)) return;
+    if (id === undefined || id < this.#firstClearableId || !this.#record.entries.delete(id)) return;
     clearTimeout(this.#localTimers.get(id)?.timer);
     if (!this.#localTimers.delete(id)) this.#context?.cancelTimer(FIRST_APPLICATION_KEY + id);
   }
@@ -74,10 +76,12 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
     work.callListener(this.handlers[name], this.handlers, name, values, work.serviceOwner);
   }
 
-  /** @internal Returns the function that clears the timers that are set from now on. */
+  /** @internal Keeps the timers so far until the returned function, which clears all later ones. */
   saveTimers(): () => void {
     const firstId = this.#record.nextId;
+    this.#firstClearableId = firstId;
     return () => {
+      this.#firstClearableId = 0;
       for (let id = firstId; id < this.#record.nextId; id++) this.clear(id);
     };
   }

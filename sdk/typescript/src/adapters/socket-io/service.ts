@@ -245,6 +245,10 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     ]);
   }
 
+  protected collectSocketProperties(socket: object): object | undefined {
+    return collectProperties(socket, SOCKET_KEYS);
+  }
+
   protected listOwners(): Owner[] {
     return [...this.io._nsps.values()].flatMap(({ sockets }) =>
       Array.from(sockets.values(), getOwner),

@@ -162,6 +162,10 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     return socket ? [[socket[OWNER], collectProperties(socket, this.#frameworkKeys)]] : [];
   }
 
+  protected collectSocketProperties(socket: object): object | undefined {
+    return collectProperties(socket, this.#frameworkKeys);
+  }
+
   protected listOwners(): Owner[] {
     return Array.from(this.#entries.values(), ({ socket }) => socket[OWNER]);
   }
