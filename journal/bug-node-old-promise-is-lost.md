@@ -16,4 +16,6 @@ none, and blocks moves for up to 60 s. The limit ends once such a promise has be
 **Cost:** Up to 5,000 stacks a second, of about 8 µs each, and a garbage collection in a drain that has such a promise.
 A wait that the target would start again now refuses moves too.
 
+**Still open:** A package's own pending promise looks the same for a job and for its idle loop, which every connected client of a database has. One of a connection listener is repeated by the target unless a guard skips it, and promises have no identity across processes by which to check that. Refusing either kind would refuse healthy programs, as `bug-node-harmless-promise-refuses-moves.md` shows for a narrower rule. `tests/known_bugs/scripts/node_move_abandons_waits.py` shows both.
+
 **Test:** `sdk/typescript/test/old-promises.test.ts`.

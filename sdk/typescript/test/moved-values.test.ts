@@ -44,9 +44,10 @@ test("prototypes and hidden fields move, also beside a deeply nested value", () 
   }
 });
 
-test("a restore hook may edit a value that the source had frozen", () => {
-  const copy = Object.assign(copyValue(Object.freeze({ x: 1 })), { version: 2 });
-  assert.deepEqual(copy, { x: 1, version: 2 });
+test("a regular expression keeps its lastIndex", () => {
+  const expression = /./g;
+  expression.exec("pq");
+  assert.equal(copyValue({ expression }).expression.exec("pq")?.[0], "q");
 });
 
 function buildCase(statements: string, queries: string[], refusal?: RegExp): ProgramCase {
@@ -92,6 +93,31 @@ testPrograms(WS_PRELUDE, {
       'rooms.get("b").role === ROLES.muted',
     ],
   ),
+  "frozen and sealed objects stay so, and keep their references": buildCase(
+    `state.rules = Object.freeze({ game: state, role: ROLES.muted });
+    socket.limits = Object.seal([1]);
+    addRoom("a", { rules: state.rules });
+    Object.preventExtensions(state);`,
+    [
+      "Object.isFrozen(state.rules) && !Object.isExtensible(state)",
+      "Object.isSealed(socket.limits) && !Object.isFrozen(socket.limits)",
+      'state.rules.game === state && state.rules.role === ROLES.muted && rooms.get("a").rules === state.rules',
+    ],
+  ),
+  "the hooks may edit values that the source had frozen": {
+    source: `
+      const state = { rules: {} };
+      let game = { count: 0 };
+      wss.on("connection", (socket) => socket.on("message", () => socket.send(++game.count)));
+      await serve({
+        state,
+        snapshot: () => Object.freeze({ ...game }),
+        restore(value) { game = Object.assign(value, { version: 2 }); state.rules.version = 2; },
+        handleActivate() { Object.freeze(Object.assign(state.rules, { pid: process.pid })); },
+      });`,
+    messages: ["", ""],
+    expected: ["1", "2"],
+  },
   "a getter refuses moves": buildCase(
     "state.player = { health: 1, get isDead() { return this.health === 0; } };",
     ["(state.player.health = 0, state.player.isDead)"],

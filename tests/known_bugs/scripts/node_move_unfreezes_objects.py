@@ -1,4 +1,4 @@
-"""An object of `state` that a handler has frozen must stay frozen.
+"""An object of the option `snapshot` that a handler has frozen must stay frozen.
 
 The control case has no move.
 """
@@ -9,12 +9,12 @@ from node_support import WS_PRELUDE, NodeCluster, check_control_case
 SOURCE = (
     WS_PRELUDE
     + """
-const state = {};
+let rules;
 wss.on("connection", (socket) => socket.on("message", () => {
-  state.rules ??= Object.freeze({ limit: 1 });
-  socket.send(`${Object.isFrozen(state.rules)}`);
+  rules ??= Object.freeze({ limit: 1 });
+  socket.send(`${Object.isFrozen(rules)}`);
 }));
-await serve({ state });
+await serve({ snapshot: () => rules, restore: (it) => { rules = it; } });
 """
 )
 

@@ -15,7 +15,7 @@ import type {
   Service,
   ServiceSettings,
 } from "../service.js";
-import { saveContainers } from "./containers.js";
+import { listContainers, saveContainers } from "./containers.js";
 import type { HttpConnection } from "./http-connection.js";
 import { emitRequest, HttpRequests, type RequestEvent } from "./http-requests.js";
 import { Timers, type TimersRecord } from "./movable-timers.js";
@@ -24,7 +24,12 @@ import type { Alias } from "./part-aliases.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
-import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
+import {
+  deserializeValue,
+  type Restriction,
+  serializeValue,
+  warmUpSerialization,
+} from "./serialization.js";
 import { checkValue, findProblem, isMovable } from "./value-graph.js";
 import { describeLoop } from "./variables/loop-variables.js";
 import { runInSlices } from "./variables/steps.js";
@@ -117,6 +122,8 @@ export abstract class AdapterService<Connections> implements Service {
   #omissions: string[] = [];
   /** Defined on a target from its restore until its activation. */
   #recovery?: Recovery;
+  /** On a target until its activation, the objects that were not extensible on the source. */
+  #restrictions: Restriction[] = [];
   /** The functions that end the operations of `#findUnmovableValues` and `#checkSubscribers`. */
   #unmovableValues: (() => void)[] = [];
 
@@ -247,7 +254,8 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   async handleDrain(move: MoveInfo): Promise<void> {
-    await this.#variableCheck?.scanVariables(move);
+    const scanProblem = await this.#variableCheck?.scanVariables(move);
+    if (scanProblem) this.#omissions.push(scanProblem);
     for (const key of this.#uncopiedKeys) {
       // It throws if the part still cannot move.
       if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
@@ -324,10 +332,14 @@ export abstract class AdapterService<Connections> implements Service {
     const { state = {}, restore } = this.options;
     const startTime = performance.now();
     let movedState = {};
-    const snapshot = deserializeValue<Snapshot<Connections>>(bytes, (copy, replacements) => {
-      movedState = copy.state;
-      this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
-    });
+    const snapshot = deserializeValue<Snapshot<Connections>>(
+      bytes,
+      (copy, replacements) => {
+        movedState = copy.state;
+        this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
+      },
+      this.#restrictions,
+    );
     const { version, hookValue, movableTimers, isForced = false } = snapshot;
     if (version !== 1 && version !== SNAPSHOT_VERSION) {
       throw new Error(`unknown snapshot version ${version}`);
@@ -382,6 +394,7 @@ export abstract class AdapterService<Connections> implements Service {
     }
     this.work.observeBackgroundIntervals();
     await repetition;
+    this.#applyRestrictions();
     this.#requests.resumeRequests();
   }
 
@@ -443,9 +456,25 @@ export abstract class AdapterService<Connections> implements Service {
     return saveContainers(this.options.state ?? {});
   }
 
+  /**
+   * Follows all hooks, which may edit the objects. It omits those that only a hook has moved, because
+   * `snapshot` may have frozen a copy.
+   */
+  #applyRestrictions(): void {
+    if (this.#restrictions.length === 0) return;
+    const properties = this.#listSockets().map((it) => this.collectSocketProperties(it));
+    const containers = new Set(listContainers([this.options.state, properties]));
+    for (const [object, level] of this.#restrictions.splice(0))
+      if (containers.has(object)) (Object[level] as (object: object) => unknown)(object);
+  }
+
+  #listSockets(): object[] {
+    return this.listOwners().flatMap(({ connection }) => connection.socket ?? []);
+  }
+
   /** Like `saveState`, for the application's properties of the sockets. */
   #saveSockets(): () => void {
-    const sockets = this.listOwners().flatMap(({ connection }) => connection.socket ?? []);
+    const sockets = this.#listSockets();
     const savedProperties = sockets.map((it) => this.collectSocketProperties(it) ?? {});
     const undoChanges = saveContainers(savedProperties);
     return () => {

@@ -92,21 +92,23 @@ export class VariableCheck {
     );
   }
 
-  async scanVariables({ isForced, signal }: MoveInfo): Promise<void> {
+  /** In a forced move, returns why the changes of some variables may be lost. */
+  async scanVariables({ isForced, signal }: MoveInfo): Promise<string | undefined> {
+    let cause: string | undefined;
     await this.#moduleCheck.waitForInitialValues();
     this.#comparer.forgetMove();
     const deadline = performance.now() + CONNECTION_TIMEOUT_MS;
     if (
       !(await runInSlices(this.#moduleCheck.scanVariables(isForced), MODULE_TIMEOUT_MS, signal))
     ) {
-      const cause = `the variable "${this.#moduleCheck.scanningName}" is too large to compare in ${MODULE_TIMEOUT_MS} ms`;
+      cause = `the variable "${this.#moduleCheck.scanningName}" is too large to compare in ${MODULE_TIMEOUT_MS} ms`;
       if (!isForced) throw new MoveRefusedError(`${cause}; list it in the option localVariables`);
-      this.#comparer.notices.add(`has not scanned all modules, as ${cause}`);
     }
     // The pause reads the connections that this has not reached. The sample only orders them.
     const steps = this.#connectionCheck.scanConnections();
     await runInSlices(steps, deadline - performance.now(), signal);
     await runInSlices(this.#connectionCheck.chooseSample(), SAMPLE_TIMEOUT_MS, signal);
+    return cause;
   }
 
   async rescanVariables({ signal }: MoveInfo): Promise<void> {
