@@ -104,6 +104,17 @@ testPrograms(WS_PRELUDE, {
       'state.rules.game === state && state.rules.role === ROLES.muted && rooms.get("a").rules === state.rules',
     ],
   ),
+  "state stays one object in a program without parts": {
+    source: `
+      const state = { count: 0 };
+      wss.on("connection", (socket) => socket.on("message", () => {
+        socket.game ??= Object.seal(state);
+        socket.send([socket.game === state, Object.isSealed(state)].join());
+      }));
+      await serve({ state });`,
+    messages: ["", ""],
+    expected: ["true,true", "true,true"],
+  },
   "the hooks may edit values that the source had frozen": {
     source: `
       const state = { rules: {} };

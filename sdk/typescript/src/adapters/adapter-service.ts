@@ -336,7 +336,8 @@ export abstract class AdapterService<Connections> implements Service {
       bytes,
       (copy, replacements) => {
         movedState = copy.state;
-        this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
+        replacements.set(movedState, state);
+        this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements);
       },
       this.#restrictions,
     );
