@@ -6,7 +6,7 @@ A holder with the library of release 0.3.0 that was cut off from control stalled
 **Cause.** [After 10 s without an answer](bug-evacuation-waited-for-hung-holder.md), force dropped every replica. A hung holder's has the only state that can be recovered,
 and the old library cannot learn of a drop from a gateway.
 
-**Fix.** In both cases the evacuation fails after those 10 s with the reason, and keeps the replica.
+**Fix.** In both cases the evacuation fails after those 10 s with the reason, and keeps the replica. While a holder's health check is overdue, it first waits for that verdict.
 
 **Cost.** The operator must restart the hung service, or heal the partition, and repeat the evacuation.
 

@@ -68,7 +68,8 @@ pub fn run_rotation(RotationArguments { step, directory }: RotationArguments) ->
             ensure!(previous_root_file.exists(), "no rotation has begun: run the step `trust`");
             println!(
                 "Copy intermediate.pem and intermediate-key.pem to each control node, and send it \
-                 SIGHUP. Run `finish` once splice_control_old_issuer_connections stays 0 on all."
+                 SIGHUP. Run `finish` once splice_control_old_issuer_connections stays 0 on all, \
+                 and `splice status` lists no silent node or holder."
             );
         }
         Step::Finish => {

@@ -133,7 +133,11 @@ impl<'a> Observation<'a> {
     /// Limits the wait of an evacuation for a holder that is hung, or cut off from control.
     pub fn check_evacuated_replica(&self, service: &ServiceRecord) -> Option<Decision> {
         let query = service.replication.get_query().filter(|_| !service.evacuations.is_empty())?;
-        let timeout_ms = match service.is_release_forced() {
+        // The replica of a holder that turns out to be hung must stay.
+        let is_health_unknown = !service.recovery.is_holder_hung()
+            && (service.get_holder())
+                .is_some_and(|holder| self.heartbeats.unresponsive_ms.contains_key(&holder.id()));
+        let timeout_ms = match service.is_release_forced() && !is_health_unknown {
             true => FORCED_RELEASE_TIMEOUT_MS,
             false => self.config.queue_timeout_ms.max(FORCED_RELEASE_TIMEOUT_MS),
         };

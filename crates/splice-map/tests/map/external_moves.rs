@@ -120,3 +120,16 @@ fn extended_redirect_ends_when_its_source_is_needed_as_the_standby() {
         assert!(!is_extended(&fleet), "{trigger}");
     }
 }
+
+#[test]
+fn holder_that_does_not_reach_control_is_a_problem() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    let holder = start_service(&mut fleet, 1);
+    tick_with_heartbeats(&mut fleet, holder, 5_000);
+    assert_eq!(fleet.get_status().problems, []);
+    fleet.report_reachability("g0", &["s1"], &[]);
+    fleet.tick_for(4_000);
+    assert_eq!(fleet.list_problem_subjects(ProblemKind::MovesBlocked), ["s1"]);
+    tick_with_heartbeats(&mut fleet, holder, 100);
+    assert_eq!(fleet.get_status().problems, []);
+}

@@ -835,6 +835,24 @@ fn forced_evacuation_keeps_the_replica_of_a_hung_holder_or_an_old_library() {
     }
 }
 
+#[test]
+fn forced_evacuation_waits_for_the_health_check_of_an_unresponsive_holder() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    fleet.report(holder_id, InstanceReport::MoveProtection { can_checkpoint: true });
+    let host = get_replica_host(&fleet, "s0");
+    let request = splice_api::EvacuateRequest { force: true, ..Default::default() };
+    let id = fleet.start_operation(Command::Evacuate { host, request }).operation_id.unwrap();
+    for unresponsive_ms in (0..=11_000).step_by(1_000) {
+        fleet.tick_for(1_000);
+        let unresponsive_ms = Some(unresponsive_ms);
+        let heartbeat = splice_api::InstanceHeartbeat { unresponsive_ms, ..Default::default() };
+        fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+    }
+    assert_eq!(fleet.get_instance_view(holder_id).replica, Some(replica));
+    assert_eq!(fleet.map.get_operation(id).unwrap().failed_count, 1);
+}
+
 fn start_evacuation(fleet: &mut Fleet, host: &str) -> splice_api::OperationId {
     let command = Command::Evacuate { host: host.to_owned(), request: Default::default() };
     fleet.start_operation(command).operation_id.unwrap()

@@ -43,6 +43,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     list.check_services(status, map);
     list.check_replicas(observation);
     list.check_move_blockers(observation);
+    list.check_silent_holders(observation);
     list.check_policy(map, now_ms);
     list.check_crash_loops(map, now_ms);
     list.check_operations(map, now_ms);
@@ -261,6 +262,25 @@ impl ProblemList {
             {
                 let (name, cause) = (&service.spec.name, service.mask_environment(cause));
                 let message = format!("service {name} moves only with --force: {cause}");
+                self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
+            }
+        }
+    }
+
+    /// Lists the holders for which no silent agent is listed, because they have none.
+    fn check_silent_holders(&mut self, observation: Observation) {
+        let Observation { map, config, .. } = observation;
+        for service in map.index.unsupervised.iter().map(|id| &map.services[id]) {
+            if let Some(holder) = service.get_holder()
+                && !service.has_agent()
+                && !service.is_unavailable()
+                && observation.is_instance_silent_for(holder, config.node_timeout_ms)
+            {
+                let (name, host) = (&service.spec.name, &holder.host);
+                let message = format!(
+                    "service {name} cannot move or renew its certificate: its holder on host {host} \
+                     does not reach control"
+                );
                 self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
             }
         }
