@@ -9,8 +9,8 @@ itself, but drops them at a fixed one. The sender then backs off.
 space opens no window. The tester's workload went from 3,910 late messages and 88 dropped segments to none and at most 4, in
 three runs.
 
-Of 120 clients that filled their sockets, 32 were left with an unacknowledged segment before, and 3 and 5 after. So the bug is rarer,
-and remains. These did not end it:
+Of 120 clients that filled their sockets, 32 were left with an unacknowledged segment before, and 3 and 5 after. So the bug was rarer,
+but remained. These did not end it:
 
 | attempt | result |
 |---|---|
@@ -18,12 +18,25 @@ and remains. These did not end it:
 | Add the whole advertised window | Each of 12 runs left a client stalled, against one of three without it. |
 | Also shrink the buffer after the kernel has compacted its queue | No better. |
 
-In four later runs of the known issue's test, 1 of 1,600 clients stalled. Its buffer had reached the limit of 176 KiB with 157 kB of
-payload, so the added space had opened the window after all, presumably once the kernel compacted the queue. Following the payload's size
-instead of the queue's memory might prevent that. It was not tried.
+**Second cause.** A stalled client's buffer had reached its limit of 176 KiB with 157 kB of payload. The buffer followed the queue's memory
+before the kernel compacted it. The freed space then opened the window, and no headroom was left for the last segments.
 
-**Cost.** One system call for each event of a blocked client, and up to 48 KiB of kernel memory.
+**Second fix.** The buffer follows at most 7/6 of the unread payload, which is about what that compacted queue took. Each figure
+counts the clients that were left with an unacknowledged segment, in one run on loopback.
 
-**Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments`. The tester's workload
+| writes | clients | before | after |
+|---|---|---|---|
+| Median of 33 bytes | 400 | 44 | 0 |
+| Median of 90 bytes | 400 | 39; 27; 32; 34 | 0; 0; 0; 0 |
+| The same, without waiting for the gateway | 400 | 36 | 0 |
+| Median of 150, 660 or 1,800 bytes | 400 | 1; 0; 0 | 0; 0; 0 |
+| 8, 33 or 100 bytes each | 20 | 6; 0; 0 | 0; 0; 0 |
+
+A run with writes of 2 bytes did not finish in 55 s on either build. No network card or other kernel was tried.
+
+**Cost.** Two system calls for each event of a blocked client, and up to 48 KiB of kernel memory.
+
+**Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments` and
+`test_receive_buffer_does_not_grow_for_a_queue_that_the_kernel_can_compact`. The tester's workload
 is kept unchanged as the benchmark `workloads/tcp-holder-pause.toml`, whose gate 5 checks the 2 s. Run it with
 `splice bench run workloads/tcp-holder-pause.toml --quick`. CI does not time it.

@@ -73,3 +73,17 @@ def test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments(cluste
         text = "".join(list_sockets(endpoint.gateway.public_ip, endpoint.ports["tcp"]))
         buffer_sizes = map(int, re.findall(r",rb(\d+)", text))
         assert 2 * 65536 < max(buffer_sizes) < STALLED_QUEUE_BYTES
+
+
+def test_receive_buffer_does_not_grow_for_a_queue_that_the_kernel_can_compact(
+    cluster: Cluster,
+) -> None:
+    """Such growth would open a window, and leave no space for the segments that fill it."""
+    endpoint = ScriptedEndpoint(cluster)
+    with endpoint.connect("pause") as client, endpoint.connect("echo") as witness:
+        for _ in range(2000):
+            client.sendall(bytes(50))
+            witness.sendall(b"x")
+            assert witness.recv(1) == b"x"
+        text = "".join(list_sockets(endpoint.gateway.public_ip, endpoint.ports["tcp"]))
+        assert max(map(int, re.findall(r",rb(\d+)", text))) == 2 * 65536

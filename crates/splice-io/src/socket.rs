@@ -104,6 +104,9 @@ pub fn set_buffer_size(socket: &impl AsFd, size: usize) -> io::Result<()> {
 /// those that exceed a fixed buffer. Free space below a sixteenth of the buffer opens no window.
 pub fn adjust_receive_headroom(socket: &impl AsFd, size: usize) -> io::Result<bool> {
     let [used_bytes, limit] = crate::syscalls::get_receive_memory(socket.as_fd())?;
+    // The kernel compacts a full queue to about this size. Space beyond it would then open a window.
+    let compacted_bytes = crate::syscalls::get_receive_queue_len(socket.as_fd())? * 7 / 6;
+    let used_bytes = used_bytes.min(compacted_bytes);
     let new_size = ((used_bytes + used_bytes / 16) / 2).clamp(size, size + MAX_HEADROOM_BYTES / 2);
     if 2 * new_size > limit {
         SockRef::from(socket).set_recv_buffer_size(new_size)?;

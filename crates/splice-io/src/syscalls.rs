@@ -45,6 +45,14 @@ pub fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
     Ok(queue_len as usize)
 }
 
+/// Returns the number of unread bytes in the receive queue.
+pub(crate) fn get_receive_queue_len(socket: BorrowedFd) -> io::Result<usize> {
+    let mut queue_len: c_int = 0;
+    // SAFETY: `FIONREAD` writes one `c_int` through the pointer, which outlives the call.
+    check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::FIONREAD, &raw mut queue_len) })?;
+    Ok(queue_len as usize)
+}
+
 /// Returns the memory that the receive queue takes, and its limit, both with the kernel's overhead.
 pub(crate) fn get_receive_memory(socket: BorrowedFd) -> io::Result<[usize; 2]> {
     let mut fields = [0_u32; 2];
