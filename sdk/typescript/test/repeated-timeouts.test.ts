@@ -146,6 +146,33 @@ test("a module's running loop that changes a part refuses no move", async (conte
   assert.ok(Number(await requestReply(driver, stream)) >= chipCount + 2);
 });
 
+test("a module's second sleep keeps its deadline", async (context) => {
+  const driver = await startDriver(
+    context,
+    `${WS_PRELUDE}
+    import { createHook } from "node:async_hooks";
+    const started = sleep(1).then(() => {
+      const hook = createHook({ init(_, type, __, it) { if (type === "Timeout") globalThis.timer = it; } }).enable();
+      sleep(600_000);
+      hook.disable();
+    });
+    wss.on("connection", (socket) => socket.on("message", async () => {
+      await started;
+      await sleep(200);
+      // The timer is in the list of its remaining delay.
+      let list = timer;
+      while (!list.msecs) list = list._idleNext;
+      socket.send(list.msecs);
+    }));
+    await serve();`,
+  );
+  const stream = await driver.connectWebSocket();
+  await requestReply(driver, stream);
+  await driver.moveService();
+  const remainingMs = Number(await requestReply(driver, stream));
+  assert.ok(remainingMs > 400_000 && remainingMs < 599_900, `${remainingMs} ms remain`);
+});
+
 const STARTUP_PROMISES = {
   interval: "new Promise((resolve) => setInterval(resolve, 20))",
   "loop of timeouts": `new Promise((resolve) => {

@@ -17,6 +17,8 @@ export type TimeoutRecord = [key: number, durationMs: number];
 export interface TimeoutHistory {
   /** By each `name` that has no pending timer, how many timeouts the modules have started. */
   endedCounts: Map<number | string, number>;
+  /** By `getDelayKey`, the remaining delay of each pending timeout of the modules outside a loop. */
+  pendingDelays: Map<string, number>;
   /** The modules' intervals whose tick has resolved a promise of the startup. */
   resolvingIntervals: TimeoutRecord[];
   /** The first timeouts of the modules' loops that have no pending timer. */
@@ -30,6 +32,7 @@ export class ModuleTimeouts {
   /** The suspended timers that those have started. */
   #startedTimers: TrackedTimer[] = [];
   #sourceHistory?: TimeoutHistory;
+  #restoreTime = 0;
   /** Its `endedCounts`, less the runs that this process undoes. */
   #remainingCounts: TimeoutHistory["endedCounts"] = new Map();
   /** The timers whose next run is undone. */
@@ -82,8 +85,15 @@ export class ModuleTimeouts {
     }
     for (const tracked of this.work.listTimers())
       if (!this.#undoneTimers.has(tracked)) endedCounts.delete(tracked.name);
+    const now = getLoopTime();
+    const pendingTimeouts = this.work
+      .listTimers()
+      .filter(({ owner, lineage }) => !owner && !lineage?.isLoop && !lineage?.parent?.isLoop);
     return {
       endedCounts,
+      pendingDelays: new Map(
+        pendingTimeouts.map((it) => [getDelayKey(it), it.getRemainingMs(now)]),
+      ),
       resolvingIntervals: listRecords((it) => it.isRepeating && it.lineage?.hasResolvedPromise),
       endedLoops: listRecords(
         (it) => !it.isRepeating && it.lineage?.isLoop && !pendingLineages.has(it.lineage),
@@ -95,6 +105,7 @@ export class ModuleTimeouts {
   restoreTimeouts(records: TimeoutRecord[], history?: TimeoutHistory): void {
     this.#makeDue(records);
     this.#sourceHistory = history;
+    this.#restoreTime = performance.now();
     this.#remainingCounts = new Map(history?.endedCounts);
     for (const [tracked] of this.#findTimers(history?.endedLoops ?? [])) this.#undoIfEnded(tracked);
   }
@@ -156,6 +167,14 @@ export class ModuleTimeouts {
     }
   }
 
+  #restoreDeadline(tracked: TrackedTimer): void {
+    const delayMs = this.#sourceHistory?.pendingDelays.get(getDelayKey(tracked));
+    if (delayMs === undefined || tracked.isRepeating) return;
+    this.#sourceHistory?.pendingDelays.delete(getDelayKey(tracked));
+    tracked.suspendTimer(delayMs - (performance.now() - this.#restoreTime));
+    tracked.resumeTimer();
+  }
+
   #undoIfEnded(tracked: TrackedTimer): void {
     const isEnded = (this.#remainingCounts.get(tracked.name) ?? 0) > 0;
     if (isEnded && tracked.timer._repeat === null) this.#undoNextRun(tracked);
@@ -179,13 +198,20 @@ export class ModuleTimeouts {
         () => this.saveState(location),
         () => {
           const startedTimers = listModuleTimers().filter((it) => !previousTimers.has(it));
-          for (const it of startedTimers) this.#undoIfEnded(it);
+          for (const it of startedTimers) {
+            this.#undoIfEnded(it);
+            this.#restoreDeadline(it);
+          }
           handleEnd?.(startedTimers);
         },
       );
       Reflect.apply(callback, timer, values);
     };
   }
+}
+
+function getDelayKey({ name, timer }: TrackedTimer): string {
+  return `${name} ${timer._idleTimeout}`;
 }
 
 /**
