@@ -1,7 +1,7 @@
 //! Redirects that outlast their moves, because a gateway with clients has not followed them.
 
 use serde::{Deserialize, Serialize};
-use splice_api::{Directive, MoveOutcome, MovePhase};
+use splice_api::{Directive, MoveOutcome, MovePhase, OperationKind};
 use splice_proto::id::{Epoch, InstanceId, MapVersion};
 
 use super::{InstanceRecord, MoveRecord, ServiceRecord};
@@ -16,10 +16,15 @@ pub(crate) struct Redirects {
 }
 
 impl Cluster {
-    /// Returns whether `name` is cordoned and shares its pool. Its agent may stop next, which would
+    /// Returns whether `name` is evacuated and shares its pool. Its agent may stop next, which would
     /// leave an address on its interface that another host can get.
     pub fn is_leaving_shared_pool(&self, name: &str) -> bool {
-        self.hosts.get(name).is_some_and(|host| host.is_cordoned) && self.has_shared_pool(name)
+        self.hosts.get(name).is_some_and(|host| host.is_cordoned)
+            && self.has_shared_pool(name)
+            && self
+                .operations
+                .values()
+                .any(|it| it.kind == OperationKind::Evacuation && it.host.as_deref() == Some(name))
     }
 
     pub fn has_shared_pool(&self, name: &str) -> bool {

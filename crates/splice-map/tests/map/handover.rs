@@ -253,6 +253,18 @@ fn host_with_an_address_of_a_shared_pool_is_not_removed() {
 }
 
 #[test]
+fn cordon_without_an_evacuation_ends_no_redirect() {
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    for host in ["h0", "h1"] {
+        fleet.register_host(host, "10.0.0.1-10.0.0.20:7000").unwrap();
+    }
+    fleet.extend_redirect();
+    fleet.apply(Command::CordonHost { name: "h0".to_owned(), is_cordoned: true }).unwrap();
+    fleet.tick_for(1_000);
+    assert!(fleet.has_extended_redirect());
+}
+
+#[test]
 fn cordoned_host_keeps_no_address_of_a_shared_pool_for_a_redirect() {
     let mut fleet = Fleet::with_hosts(0, Default::default());
     for host in ["h0", "h1"] {
