@@ -6,6 +6,8 @@ import { createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { ServiceTester } from "splice-sdk/testing";
+
 import { Command, Event } from "../src/frames.js";
 import { Instance } from "../src/testing/instance.js";
 import { waitUntil } from "./adapter-instances.js";
@@ -34,6 +36,19 @@ test("output that precedes finishService and an exit arrives", async (context) =
   await driver.sendMessage(1);
   await waitUntil(() => driver.listOutput(0, [Command.FinishService]).length === 1);
   assert(driver.listOutput(1).join("") === [..."abc"].map((it) => it.repeat(1e6)).join(""));
+});
+
+test("an adapter's text that precedes an exit arrives", async (context) => {
+  const source = `${WS_PRELUDE}
+    wss.on("connection", (socket) => socket.on("message", () => { socket.send("bye"); process.exit(); }));
+    await serve();`;
+  const command = [process.execPath, await writeProgram(context, source)];
+  const tester = await ServiceTester.startProgram(command, { comparesOutput: false });
+  const { id } = await tester.connectWebSocket();
+  const holder: Instance = Reflect.get(tester, "mover").holder;
+  context.after(() => holder.killProgram());
+  await holder.sendEvent(Event.TextMessage, id);
+  await waitUntil(() => holder.commands.some(({ payload }) => `${payload}` === "bye"));
 });
 
 test("the test kit finds a program's incomplete snapshot", async (context) => {

@@ -10,6 +10,9 @@ import { ServiceTester } from "splice-sdk/testing";
 import { createWebSocketService, isRecovered } from "splice-sdk/ws";
 import { type ServerOptions, type WebSocket, WebSocketServer } from "ws";
 
+import { Command, Event } from "../src/frames.js";
+import type { Instance } from "../src/testing/instance.js";
+
 function startTester(
   handleConnection: (socket: WebSocket & { value?: unknown }) => unknown,
   options: ServerOptions = {},
@@ -124,3 +127,17 @@ test("a move finishes a request, and repeats a long poll", async () => {
   assert.equal((await tester.sendRequest("POST", "/slow")).messages.join(""), "slow");
   assert.equal((await tester.sendRequest("GET", "/poll")).messages.join(""), "repeated");
 });
+
+for (const [kind, reply] of Object.entries({ text: "saved", Blob: new Blob(["saved"]) })) {
+  test(`a ${kind} reply precedes the answer to a Close frame of the same read`, async () => {
+    const tester = await startTester((socket) => socket.on("message", () => socket.send(reply)));
+    const { id } = await tester.connectWebSocket();
+    const holder: Instance = Reflect.get(tester, "mover").holder;
+    await Promise.all([Event.TextMessage, Event.Finish].map((it) => holder.sendEvent(it, id)));
+    await holder.waitUntilIdle();
+    assert.deepEqual(
+      holder.commands.map(({ type }) => type),
+      [kind === "text" ? Command.SendText : Command.SendBinary, Command.Finish],
+    );
+  });
+}

@@ -176,6 +176,8 @@ export abstract class AdapterService<Connections> implements Service {
       promoteYoungObjects();
     };
     this.#delayFinish();
+    if (!context.state.isInTestKit)
+      process.prependListener("exit", () => context.isActive && this.output.flushText());
     finishStartup();
     // A client of the server's own port could not move.
     httpServer.on("listening", () => httpServer.close());
@@ -421,6 +423,11 @@ export abstract class AdapterService<Connections> implements Service {
 
   handleHttpClose(stream: number, reason: CloseReason): void {
     if (!this.#requests.handleClose(stream)) this.handleClose(stream, { ...reason, code: 1006 });
+  }
+
+  /** The library's default would overtake the text that `output` holds. */
+  handleFinish(stream: number): void {
+    this.output.flushText().finish(stream);
   }
 
   handleWritable(stream: number): void {

@@ -86,6 +86,12 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     this.#entries.get(stream)?.socket._handlePong(data);
   }
 
+  override handleFinish(stream: number): void {
+    const socket = this.#entries.get(stream)?.socket;
+    if (socket) socket._callAfterOutput(() => super.handleFinish(stream));
+    else super.handleFinish(stream);
+  }
+
   handleClose(stream: number, reason: CloseReason): void {
     this.#entries.get(stream)?.socket._handleClose(reason);
   }

@@ -111,6 +111,11 @@ export class MovableWebSocket extends BaseWebSocket {
     this.#sendInOrder(data, (it) => this.#sendMessage(it, options, callback));
   }
 
+  /** Calls `callback` at once, or after the output that waits for a `Blob`. */
+  _callAfterOutput(callback: () => void): void {
+    this.#sendInOrder(undefined, callback);
+  }
+
   /** Calls `send` with `data`, or with the bytes of a `Blob`, after all earlier output. */
   #sendInOrder(data: unknown, send: (data: unknown) => void): void {
     if (this.#queuedCalls) this.#queuedCalls.push(() => this.#sendInOrder(data, send));
@@ -168,7 +173,7 @@ export class MovableWebSocket extends BaseWebSocket {
     const status = { code: code ?? NO_STATUS_CODE, reason: text };
     this._sentClose = status;
     this._readyState = WebSocket.CLOSING;
-    this.#sendInOrder(undefined, () => {
+    this._callAfterOutput(() => {
       if (this._readyState === WebSocket.CLOSED) return;
       const context = this._markDirty();
       context.finishWebSocket(this._connection.stream, status.code, text);
