@@ -89,6 +89,52 @@ def test_bug_fails_the_test(bug: str, expected_message: str, fails_over: bool) -
         run_scenario(bug, fails_over)
 
 
+class PartToggle(Service):
+    """Each message adds or removes part 1."""
+
+    def __init__(self, ignores_removal: bool, context: Context) -> None:
+        super().__init__(context)
+        self.ignores_removal = ignores_removal
+        self.keys: set[int] = set()
+
+    def snapshot(self) -> str:
+        return ""
+
+    def restore(self, snapshot: bytes) -> None:
+        pass
+
+    def list_parts(self) -> Iterable[int]:
+        return list(self.keys)
+
+    def snapshot_part(self, key: int) -> str | None:
+        return "room" if key in self.keys else None
+
+    def restore_part(self, key: int, part: bytes | None) -> None:
+        if part is not None:
+            self.keys.add(key)
+        elif not self.ignores_removal:
+            self.keys.discard(key)
+
+    def handle_message(self, stream: int, message: Message) -> None:
+        self.keys ^= {1}
+        self.context.mark_dirty(1)
+        self.context.send(stream, str(len(self.keys)))
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_ignored_removal_fails_the_test(fails_over: bool) -> None:
+    def toggle_part(ignores_removal: bool) -> list[Message]:
+        with ServiceTester(partial(PartToggle, ignores_removal), fails_over=fails_over) as tester:
+            client = tester.connect_websocket()
+            for text in "abc":
+                tester.send_message(client, text)
+            return client.messages
+
+    assert toggle_part(ignores_removal=False) == ["1", "0", "1"]
+    with pytest.raises(MoveError, match="the snapshot is incomplete"):
+        toggle_part(ignores_removal=True)
+
+
 @pytest.mark.parametrize(
     ("language", "command"), [("typescript", "npm test"), ("go", "go test -race ./...")]
 )

@@ -24,7 +24,7 @@ type mover struct {
 // MarkDirty loses a change. It returns the commands of the source, and then those of the target.
 func (m *mover) moveService(events ...frame.Frame) []frame.Frame {
 	source := m.holder
-	parts, snapshot := freezeAfterEvents(source, events)
+	earlyParts, parts, snapshot := freezeAfterEvents(source, events)
 	m.checkParts(parts, source.copyParts())
 	commands := source.takeCommands()
 	source.sendEvent(frame.Stop, 0, encodeJSON("moved"))
@@ -36,25 +36,40 @@ func (m *mover) moveService(events ...frame.Frame) []frame.Frame {
 		m.reference.sendEvent(frame.Resume, 0, nil)
 		m.checkCommands(commands, m.reference.takeCommands())
 	}
-	m.restoreTarget(parts, snapshot)
+	m.restoreTarget(earlyParts, parts, snapshot)
 	return append(commands, m.holder.takeCommands()...)
 }
 
-func freezeAfterEvents(i *instance, events []frame.Frame) (partMap, []byte) {
-	parts := i.copyParts()
+// freezeAfterEvents returns the parts from before the events, the final parts and the snapshot.
+func freezeAfterEvents(i *instance, events []frame.Frame) (partMap, partMap, []byte) {
+	earlyParts, parts := i.copyParts(), partMap{}
+	for key, part := range earlyParts {
+		parts[key] = part
+	}
 	for _, event := range events {
 		i.sendEvent(event.Type, event.ID, event.Payload)
 	}
+	// A part that an unfinished handler has marked too early is copied before its change.
+	i.requestAnswer(frame.Copy, nil, parts)
 	i.requestAnswer(frame.Drain, nil, parts)
-	return parts, i.requestAnswer(frame.Freeze, nil, parts).Payload
+	return earlyParts, parts, i.requestAnswer(frame.Freeze, nil, parts).Payload
 }
 
-func (m *mover) restoreTarget(parts partMap, snapshot []byte) {
+// restoreTarget sends earlyParts, and then their differences from parts, as a cluster does.
+func (m *mover) restoreTarget(earlyParts, parts partMap, snapshot []byte) {
 	eventsEnd := len(snapshot) - 8
 	eventsStart := eventsEnd - int(binary.LittleEndian.Uint64(snapshot[eventsEnd:]))
 	m.holder = startInstance(m.t, m.launch)
-	for key, part := range parts {
+	for key, part := range earlyParts {
 		m.holder.sendEvent(frame.RestorePart, key, part)
+		if _, exists := parts[key]; !exists {
+			m.holder.sendEvent(frame.RemovePart, key, nil)
+		}
+	}
+	for key, part := range parts {
+		if earlyPart, exists := earlyParts[key]; !exists || !bytes.Equal(earlyPart, part) {
+			m.holder.sendEvent(frame.RestorePart, key, part)
+		}
 	}
 	m.holder.requestAnswer(frame.Restore, snapshot[:eventsStart], nil)
 	m.epoch++

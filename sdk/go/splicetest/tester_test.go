@@ -45,7 +45,41 @@ func createCounter(context *splice.Context, bug string) splice.Service {
 	}
 }
 
+// runPartScenario sends messages that each add or remove part 1 after an Await.
+func runPartScenario(t splicetest.TestingT, bug string) string {
+	tester := splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
+		hasPart := false
+		return splice.Service{
+			Snapshot:     func() ([]byte, error) { return nil, nil },
+			Restore:      func([]byte) error { return nil },
+			ListParts:    func() []uint64 { return []uint64{1} },
+			SnapshotPart: func(uint64) ([]byte, bool, error) { return []byte("room"), hasPart, nil },
+			RestorePart: func(_ uint64, part []byte) error {
+				hasPart = part != nil || hasPart && bug == "ignored removal"
+				return nil
+			},
+			HandleMessage: func(stream splice.StreamID, _ splice.Message) error {
+				context.MarkDirty(1)
+				context.Await(func() { time.Sleep(tickInterval) })
+				if hasPart = !hasPart; bug != "early MarkDirty" {
+					context.MarkDirty(1)
+				}
+				return context.Send(stream, splice.Text(fmt.Sprint(hasPart)))
+			},
+		}, nil
+	})
+	client := tester.ConnectWebSocket("/")
+	// The early mark shows only if the copy precedes the end of an Await, so it gets many attempts.
+	for index := 0; index < 3 || bug == "early MarkDirty" && index < 100; index++ {
+		tester.SendMessage(client, splice.Text("a"))
+	}
+	return fmt.Sprint(client.TakeMessages())
+}
+
 func runScenario(t splicetest.TestingT, bug string) string {
+	if bug == "ignored removal" || bug == "early MarkDirty" {
+		return runPartScenario(t, bug)
+	}
 	tester := splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
 		return createCounter(context, bug), nil
 	})
@@ -71,11 +105,16 @@ func TestCorrectServicePasses(t *testing.T) {
 	if actual := runScenario(t, ""); actual != "[1 0] [2 3] [c] 426" {
 		t.Fatal(actual)
 	}
+	if actual := runPartScenario(t, ""); actual != "[true false true]" {
+		t.Fatal(actual)
+	}
 }
 
 func TestBugFailsTheTest(t *testing.T) {
 	for bug, expected := range map[string]string{
 		"missed MarkDirty":    "part 7 has changed without MarkDirty",
+		"early MarkDirty":     "part 1 has changed without MarkDirty",
+		"ignored removal":     "the snapshot is incomplete",
 		"incomplete snapshot": "the snapshot is incomplete",
 	} {
 		t.Run(bug, func(t *testing.T) {

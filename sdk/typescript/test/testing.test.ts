@@ -64,3 +64,31 @@ test("a failover after every event finds the same bugs", async () => {
   await assert.rejects(runScenario("missed markDirty", true), /part 7 has changed/);
   await assert.rejects(runScenario("incomplete snapshot", true), /the snapshot is incomplete/);
 });
+
+for (const failsOver of [false, true]) {
+  test(`an ignored removal of a part fails, with failsOver ${failsOver}`, async () => {
+    const togglePart = async (ignoresRemoval: boolean) => {
+      const createService = (context: Context): Service => {
+        const keys = new Set<number>();
+        return {
+          snapshot: () => "",
+          restore() {},
+          listParts: () => [...keys],
+          snapshotPart: (key) => (keys.has(key) ? "room" : undefined),
+          restorePart: (key, part) => (part ? keys.add(key) : ignoresRemoval || keys.delete(key)),
+          handleMessage(stream) {
+            if (!keys.delete(1)) keys.add(1);
+            context.markDirty(1);
+            context.send(stream, `${keys.size}`);
+          },
+        };
+      };
+      const tester = await ServiceTester.start(createService, { failsOver });
+      const client = await tester.connectWebSocket();
+      for (const text of "abc") await tester.sendMessage(client, text);
+      return client.messages;
+    };
+    assert.deepEqual(await togglePart(false), ["1", "0", "1"]);
+    await assert.rejects(togglePart(true), /the snapshot is incomplete/);
+  });
+}

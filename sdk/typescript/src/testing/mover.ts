@@ -64,7 +64,8 @@ export class Mover {
       failsOver
         ? source.copyParts(Event.Track, 1)
         : source.copyParts(Event.Prepare, Number(isForced));
-    const parts = await listParts();
+    const earlyParts = await listParts();
+    const parts = new Map(earlyParts);
     for (const instance of reference ? [source, reference] : [source]) {
       if (event) await instance.sendEvent(event.type, event.id, event.payload);
     }
@@ -79,7 +80,7 @@ export class Mover {
       // A source goes on after a checkpoint, but none of that output reaches a client.
       const { committedCount } = source;
       if (payload.readUInt32LE(payload.length - 8) === 0) checkParts(parts, await listParts());
-      this.holder = await this.#startTarget(parts, payload);
+      this.holder = await this.#startTarget(earlyParts, parts, payload);
       source.commands.length = committedCount;
       await source.stopService("moved");
     } catch (error) {
@@ -97,11 +98,14 @@ export class Mover {
     return [...commands, ...takeCommands(this.holder)];
   }
 
-  async #startTarget(parts: Parts, snapshot: Buffer): Promise<Instance> {
+  /** As in a cluster, the target gets `earlyParts`, and then their differences from `parts`. */
+  async #startTarget(earlyParts: Parts, parts: Parts, snapshot: Buffer): Promise<Instance> {
     const eventsEnd = snapshot.length - 8;
     const eventsStart = eventsEnd - readUint64(snapshot, eventsEnd);
     const target = await Instance.create(this.definition);
-    for (const [key, part] of parts) await target.sendEvent(Event.Part, key, part);
+    for (const [key, part] of earlyParts) await target.sendEvent(Event.Part, key, part);
+    for (const key of listChangedKeys(earlyParts, parts))
+      await target.sendEvent(parts.has(key) ? Event.Part : Event.PartRemoved, key, parts.get(key));
     try {
       await target.requestAnswer(Event.Restore, parts, snapshot.subarray(0, eventsStart));
     } catch (error) {
@@ -139,11 +143,14 @@ export function takeCommands(instance: Instance): Frame[] {
   });
 }
 
+function listChangedKeys(before: Parts, after: Parts): number[] {
+  const keys = new Set([...before.keys(), ...after.keys()]);
+  return [...keys].filter((key) => !isDeepStrictEqual(before.get(key), after.get(key)));
+}
+
 function checkParts(copied: Parts, expected: Parts): void {
-  for (const key of new Set([...copied.keys(), ...expected.keys()])) {
-    if (!isDeepStrictEqual(copied.get(key), expected.get(key))) {
-      throw new MoveError(`part ${key} has changed without markDirty(${key})`);
-    }
+  for (const key of listChangedKeys(copied, expected)) {
+    throw new MoveError(`part ${key} has changed without markDirty(${key})`);
   }
 }
 

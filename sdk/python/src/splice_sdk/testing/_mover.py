@@ -38,6 +38,7 @@ class Mover:
         if self._fails_over and not source.supports_replicas:
             raise MoveError("the service does not support replicas")
         parts = await source.copy_parts(*((Event.TRACK, 1) if self._fails_over else ()))
+        early_parts = dict(parts)
         if event:
             await source.send_event(*event)
             await run_queued_callbacks()
@@ -56,7 +57,7 @@ class Mover:
             check_parts(parts, await source.copy_parts())
             commands = source.take_commands()
             await source.stop_service("moved")
-        await self._restore_target(parts, snapshot)
+        await self._restore_target(early_parts, parts, snapshot)
         if self._reference:
             if event:
                 await self._reference.send_event(*event)
@@ -91,13 +92,19 @@ class Mover:
         await instance.wait_until_idle()
         return instance
 
-    async def _restore_target(self, parts: dict[int, bytes], snapshot: bytes) -> None:
+    async def _restore_target(
+        self, early_parts: dict[int, bytes], parts: dict[int, bytes], snapshot: bytes
+    ) -> None:
+        """As in a cluster, send `early_parts`, and then their differences from `parts`."""
         events_end = len(snapshot) - 8
         events_start = events_end - read_uint64(snapshot, events_end)
         self.holder = target = await self._create_instance()
         self._epoch += 1
-        for key, part in parts.items():
+        for key, part in early_parts.items():
             await target.send_event(Event.PART, key, part)
+        for key in list_changed_keys(early_parts, parts):
+            event_type = Event.PART if key in parts else Event.PART_REMOVED
+            await target.send_event(event_type, key, parts.get(key, b""))
         await target.request_answer(Event.SYNC, parts)
         await target.request_answer(Event.RESTORE, parts, snapshot[:events_start])
         await target.activate_service(self._epoch)
@@ -106,10 +113,13 @@ class Mover:
         await run_queued_callbacks()
 
 
+def list_changed_keys(before: dict[int, bytes], after: dict[int, bytes]) -> list[int]:
+    return [key for key in before | after if before.get(key) != after.get(key)]
+
+
 def check_parts(copied: dict[int, bytes], expected: dict[int, bytes]) -> None:
-    for key in copied | expected:
-        if copied.get(key) != expected.get(key):
-            raise MoveError(f"part {key} has changed without mark_dirty({key})")
+    for key in list_changed_keys(copied, expected):
+        raise MoveError(f"part {key} has changed without mark_dirty({key})")
 
 
 def check_commands(actual: list[Frame], expected: list[Frame]) -> None:
