@@ -38,7 +38,4 @@ A library's random value, such as `tempfile.mktemp()`, has no attempt. The sourc
 
 An independent tester of the clients and libraries, a model, found these.
 
-- An ASGI task that had ended or was cancelled runs again. The target is not told which tasks have ended. The obvious refusal has the fault of
-  that for Go's timers: it would also stop every program whose finished task only warms a cache.
 - An idle Go handler's own mutex resets all clients beside a hung handler. A mutex records no owner.
-- The test kits restore only the final parts, so they never send a removal. Go's kit copies nothing between an event and the drain.
