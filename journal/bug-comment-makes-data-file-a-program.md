@@ -5,7 +5,7 @@ reshuffle policy no longer moved the service.
 
 **Cause.** Any `from` before a quoted name counted as an import, also in comments and messages.
 
-**Fix.** Comments are removed first, and `from` must end an `import` or `export` clause.
+**Fix.** `from` must end an `import` or `export` clause. Comments were also removed first, which [hid imports](bug-backtick-hides-import.md).
 
 **Cost.** None measured.
 

@@ -8,8 +8,7 @@ deployed the overwritten module without a canary. Release 0.3.0 did not.
 **Cause.** The [removal of comments](bug-comment-makes-data-file-a-program.md) skipped quoted strings, but not template
 literals.
 
-**Fix.** It skips those too. It is still no parser: a backtick in a regular expression, or a nested template, can make
-it take a later ` /*` for a comment.
+**Fix.** It skipped those too, which [was not enough](bug-backtick-hides-import.md).
 
 **Cost.** None measured.
 

@@ -277,8 +277,7 @@ mod tests {
     fn comment_or_message_adds_no_data_file() {
         for source in [
             "/** Loads the scores from `./scores.json`. */",
-            "/*\r\n * import scores from './scores.json'\r\n */",
-            "load('a'); // Not require('./scores'), which caches.",
+            "export default a\r\n// Taken from './scores.json'\r\n",
             "console.log('Loaded from \"./scores.json\"', db.from('./scores.json'))",
         ] {
             let (directory, files) =
@@ -355,6 +354,12 @@ mod tests {
             ("main.js", "export*from'./lib/a.js'", "lib/a.js"),
             ("main.js", "f(' /*', `${a}/*`, `http://a`); import './lib/a.js' /**/", "lib/a.js"),
             ("main.js", "f(`\nDisallow: /*.json`); require('./lib/a.js') /**/", "lib/a.js"),
+            ("main.js", "f(/`/, `a /*`); require('./lib/a.js') /**/", "lib/a.js"),
+            ("main.js", "f(/`/, '`', ' /*'); require('./lib/a.js') /**/", "lib/a.js"),
+            ("main.js", "f(/'/, ' // '); require('./lib/a.js')", "lib/a.js"),
+            ("main.js", "f(`${g(`a /*`)}`); import(/** b */ './lib/a.js') /**/", "lib/a.js"),
+            ("main.js", "import /**/ { a, // {b}\r\n } /**/ from /**/ './lib/a.js'", "lib/a.js"),
+            ("main.js", "// import {\nrequire('./lib/a.js') // } from './b'", "lib/a.js"),
             ("main.ts", "import { b } from './lib/typed.js'", "lib/typed.ts"),
         ] {
             let directory = tempfile::tempdir().unwrap();

@@ -39,20 +39,15 @@ static PYTHON_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
     ))
     .expect("the pattern is valid")
 });
-/// A comment must follow a delimiter, which a URL or a glob in a nested template does not.
-static NODE_STRING_OR_COMMENT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(concat!(
-        r#""(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'|`(?:[^`\\]|\\(?s:.))*`"#,
-        r"|(?:^|[\s\u{feff}(),;{])(?://.*|/\*(?s:.*?)\*/)+"
-    ))
-    .expect("the pattern is valid")
-});
+/// Also matches inside a comment or a literal. Only a parser could exclude those without hiding a
+/// real import, because a `/` may start a regular expression that contains a quote.
 static NODE_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(concat!(
-        r#"(?-u:\b)(?:(?:import|export)(?-u:\b)[\w$\s,*]*(?:\{[^{}]*\}\s*)?from\s*["']"#,
-        r#"|import\s*["']|(?:require|import)\s*\(\s*["'`])([^"'`\s]+)["'`]"#
-    ))
-    .expect("the pattern is valid")
+    let pattern = concat!(
+        r"(?-u:\b)(?:(?:import|export)(?-u:\b)(?:[\w$,*]|GAP)*(?:\{(?:[^{}(]|GAP)*\}GAP*)?",
+        r#"fromGAP*["']|importGAP*["']|(?:require|import)GAP*\(GAP*["'`])([^"'`\s]+)["'`]"#
+    );
+    let space_or_comment = r"(?:\s|//.*\n|/\*(?:[^*]|\*+[^*/])*\*+/)";
+    Regex::new(&pattern.replace("GAP", space_or_comment)).expect("the pattern is valid")
 });
 static PACKAGE_ENTRY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""([\w./-]+\.[cm]?js)""#).expect("the pattern is valid"));
@@ -196,16 +191,7 @@ fn list_matched_modules(pattern: &Regex, source: &str) -> Vec<Import> {
 }
 
 fn list_node_imports(source: &str) -> Vec<Import> {
-    let (mut code, mut copied_len) = (String::with_capacity(source.len()), 0);
-    for found in NODE_STRING_OR_COMMENT.find_iter(source) {
-        if !found.as_str().starts_with(['"', '\'', '`']) {
-            let delimiter_len = found.as_str().find('/').unwrap_or_default();
-            code.extend([&source[copied_len..found.start() + delimiter_len], " "]);
-            copied_len = found.end();
-        }
-    }
-    code.push_str(&source[copied_len..]);
-    NODE_IMPORT.captures_iter(&code).map(|it| Import::Node(it[1].into())).collect()
+    NODE_IMPORT.captures_iter(source).map(|it| Import::Node(it[1].into())).collect()
 }
 
 fn list_package_entries(source: &str) -> Vec<Import> {
