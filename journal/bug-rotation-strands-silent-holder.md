@@ -1,12 +1,17 @@
-# A CA rotation by the manual stranded a holder that could not reach control
+# A rotation of the authority by the manual stranded a holder that was cut off or paused
 
-Found by an independent tester of the operator's tools, a model. A holder without an agent was cut off from control from `switch` until `finish`, and served its
-client throughout. Control refused its certificate afterwards, and its SIGTERM lost the service.
+**Found by** an independent tester of the operator's tools, a model. The metric was 0, so the operator ran `finish`. The holder could
+then never reach control or move, and its SIGTERM lost the service.
 
-**Cause.** The manual waited only for a metric that counts connections. `splice status` shows a silent agent or a hung holder, but showed nothing for this one.
+**Cause.** `splice_control_old_issuer_connections` counted only open connections.
 
-**Fix.** `splice status` lists such a holder, and the manual and the `switch` step say to wait for that too.
+**Fix.** While `ca.pem` has two roots, each control node tells the leader every second which instances have its issuer. The leader
+adds every other holder and replica of the map to the metric, and logs their services. An instance counts from 5 s after its launch,
+so that moves do not keep the metric above 0.
 
-**Cost.** That holder makes the status report a warning. `rotate-ca` works offline, so nothing enforces the wait, and a holder that has missed `finish` still cannot renew.
+`splice status` also lists a holder without an agent that does not reach control.
 
-**Test.** `holder_that_does_not_reach_control_is_a_problem`.
+**Cost.** One new request between control nodes, only during a rotation and once all of them are upgraded. A dead holder that
+nothing replaces keeps the metric above 0. An operator who runs `finish` regardless still strands a live one.
+
+**Tests.** `test_rotation_waits_for_a_holder_without_a_connection` and `holder_that_does_not_reach_control_is_a_problem`.

@@ -1,14 +1,17 @@
 """SIGHUP, rotation of the certificate authority, and replacement of every control node."""
 
 import asyncio
+import os
 import shutil
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 from cluster import Cluster, run_dev_cluster, run_splice, wait_until
 from ledger_clients import SCHEMES, Ledger
 from ledger_load import run_clients
-from node_maintenance import reload_node, rotate_authority, set_key
+from node_maintenance import reload_node, restart_node, rotate_authority, set_key
+from test_recovery import connect_to_new_service
 
 
 def run_under_load(cluster: Cluster, action: Callable[[], None]) -> None:
@@ -57,6 +60,37 @@ def test_reload_applies_a_valid_file_and_refuses_others(isolated_cluster: Cluste
         assert cluster.get_holder("ledger")["private_address"] == f"{agent.ip}:9001"
 
     run_under_load(cluster, reload_each_role)
+
+
+def test_rotation_waits_for_a_holder_without_a_connection(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
+        [control], client = cluster.control_nodes, connect_to_new_service(cluster, "ledger")
+        pid = cluster.get_holder("ledger")["pid"]
+
+        def count_old_issuers() -> float:
+            return control.read_metrics()["splice_control_old_issuer_connections"]
+
+        def is_holder_logged() -> bool:
+            return 'services=["ledger"]' in Path(control.log_file).read_text()
+
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            for step in ("trust", "switch"):
+                run_splice("rotate-ca", step, f"--directory={tmp_path}")
+                for node in cluster.nodes:
+                    assert reload_node(node).startswith("reloaded")
+            # The restart ends the holder's connection.
+            restart_node(cluster, control)
+            wait_until(is_holder_logged, "the warning about the paused holder", 90)
+            wait_until(lambda: count_old_issuers() == 1, "the renewal of each node", 60)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: count_old_issuers() == 0, "the holder's renewal", 60)
+        run_splice("rotate-ca", "finish", f"--directory={tmp_path}")
+        for node in cluster.nodes:
+            assert reload_node(node).startswith("reloaded")
+        cluster.run_command("move", "ledger")
+        client.verify_request()
 
 
 def test_rotating_the_authority_costs_no_connection(

@@ -62,6 +62,7 @@ pub(crate) struct LeaderState {
     pub clock: ClusterClock,
     pub ticket_secrets: TicketSecrets,
     pub diagnostics: Diagnostics,
+    pub reported_issuers: crate::rotation::ReportedIssuers,
     /// Serializes membership changes.
     pub membership_lock: Mutex<()>,
 }

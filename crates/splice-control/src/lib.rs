@@ -33,6 +33,7 @@ mod probe;
 mod raft;
 mod record;
 mod replica;
+mod rotation;
 mod server;
 mod startup;
 mod storage;

@@ -26,6 +26,7 @@ use crate::{
     observer::{observe_map, observe_raft},
     probe::{NodeReport, Position},
     raft::{generate_member_id, transport::Connector},
+    rotation::observe_rotation,
     server,
     startup::{accept_disk, request_promotion},
     storage::{Database, SnapshotFile, limit_log_size},
@@ -86,6 +87,7 @@ pub async fn run_node(
             config.listen_address.ip(),
             raft_runtime.clone(),
         ),
+        instance_certificates: Default::default(),
         metrics: Metrics::default(),
         feeds: Feeds::default(),
         api_runtime: Handle::current(),
@@ -160,6 +162,7 @@ impl Node {
                 consensus.run_scheduler(node.scheduler_config.subscribe()),
                 observe_raft(&node, &consensus),
                 observe_map(&node, &consensus),
+                observe_rotation(&node, &consensus),
             )
         });
         let stopped = tokio::select! {

@@ -66,7 +66,7 @@ splice_node::define_metrics! {
     watchers: Gauge,
     /// Open API connections.
     connections: Gauge,
-    /// Open connections whose certificate is not from this node's intermediate.
+    /// Open connections whose certificate is not from this node's intermediate. During a rotation, the leader adds each holder and replica that has not connected with that one.
     old_issuer_connections: Gauge,
     /// Connections closed before their handshake under overload.
     shed_connections: Counter,

@@ -17,6 +17,7 @@ use crate::{
     metrics::Metrics,
     probe::{NodeReport, Position},
     raft::transport::Connector,
+    rotation::InstanceCertificates,
 };
 
 pub(crate) struct Node {
@@ -25,6 +26,7 @@ pub(crate) struct Node {
     pub scheduler_config: watch::Sender<SchedulerConfig>,
     pub announcement: watch::Sender<Announcement>,
     pub certificates: Certificates,
+    pub instance_certificates: InstanceCertificates,
     pub connector: Connector,
     pub metrics: Metrics,
     pub feeds: Feeds,

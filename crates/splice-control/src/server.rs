@@ -151,16 +151,17 @@ impl Server {
         };
         let chain = stream.get_ref().1.peer_certificates();
         let leaf = chain.and_then(<[_]>::first);
-        let rotation = wait_for_rotation(self.node.clone(), chain.map(compute_issuer_id));
+        let issuer_id = chain.map(compute_issuer_id);
+        let rotation = wait_for_rotation(self.node.clone(), issuer_id.clone());
         let certificate = leaf.map(CertificateInfo::parse).transpose().map_err(io::Error::other)?;
+        let certificate = certificate.map(Arc::new);
+        if let Some((info, issuer_id)) = certificate.as_ref().zip(issuer_id) {
+            let certificates = &self.node.instance_certificates;
+            certificates.record_issuer(&info.identity, issuer_id, Arc::downgrade(info));
+        }
         let is_authenticated = certificate.is_some();
-        let serving = Box::pin(serve_http(
-            stream,
-            self.router.clone(),
-            Caller(certificate.map(Arc::new)),
-            rotation,
-            count,
-        ));
+        let serving =
+            Box::pin(serve_http(stream, self.router.clone(), Caller(certificate), rotation, count));
         if is_authenticated {
             tokio::spawn(serving);
         } else {

@@ -137,6 +137,18 @@ impl RouteMap {
         self.index.instances.contains_key(&instance_id)
     }
 
+    /// Iterates over those that were launched before `time_ms`, each with its service's name.
+    pub fn iter_holders_and_replicas(
+        &self,
+        time_ms: u64,
+    ) -> impl Iterator<Item = (&str, InstanceId)> {
+        self.services.values().flat_map(move |service| {
+            (service.get_holder().into_iter().chain(service.get_replica()))
+                .filter(move |instance| instance.launched_at_ms < time_ms)
+                .map(|instance| (service.spec.name.as_str(), instance.id()))
+        })
+    }
+
     /// Returns the service that the instance belongs to.
     pub fn get_instance_service(&self, instance_id: InstanceId) -> Option<ServiceId> {
         self.index.instances.get(&instance_id).copied()

@@ -130,6 +130,9 @@ fn sign_launch(call: &Call, launch: Launch, csr_pem: &str) -> JsonResult<LaunchR
         service_id: launch.service_id,
         instance_id: launch.placement.instance_id,
     };
+    // A reload changes the signer first, so `issuer_id` is never newer than the certificate's.
+    let issuer_id = call.node.certificates.issuer_id.borrow().clone();
     let certificate_chain_pem = call.node.certificates.sign_request(csr_pem, &identity)?;
+    call.node.instance_certificates.record_issuer(&identity, issuer_id, Default::default());
     Ok(Json::new(&LaunchResponse { launch, certificate_chain_pem }))
 }

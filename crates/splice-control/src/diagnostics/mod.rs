@@ -24,6 +24,7 @@ pub(crate) enum DiagnosticRequest {
     ReadLogs { service: String, request: LogRequest },
     PollLogQueries { host: String, answer: LogAnswer, wait_ms: u64 },
     GetLinkAge(Incarnation),
+    RecordIssuer { issuer_id: String, instance_ids: Vec<InstanceId> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +91,11 @@ impl Consensus {
                     .read_scheduler(|it, _, now_ms| it.get_link_age_ms(incarnation, now_ms))
                     .await?,
             ),
+            DiagnosticRequest::RecordIssuer { issuer_id, instance_ids } => {
+                let issuers = instance_ids.into_iter().map(|id| (id, issuer_id.clone()));
+                self.leader_state.reported_issuers.lock().extend(issuers);
+                serde_json::to_vec(&())
+            }
             DiagnosticRequest::ReadLogs { service, request } => {
                 let hosts = self.read_scheduler(Scheduler::list_hosts).await?;
                 serde_json::to_vec(&logs.collect_page(&hosts, service, request).await)
