@@ -8,7 +8,7 @@ has it too.
 **Cause.** Python cancelled the hook at its `await`. TypeScript let it run without a hold, so the next attempt took its
 snapshot inside it.
 
-**Fix.** TypeScript takes a hold. Python waits for the hook before `handle_abort`, until 0.8 s after the freeze timeout.
+**Fix.** TypeScript takes a hold, until 3 s after the abort. Python waits for the hook before `handle_abort`, until 0.8 s after the freeze timeout.
 **A slower Python hook is still cancelled** (`tests/known_bugs/scripts/abort_cancels_slow_freeze_hook.py`).
 
 **Rejected or failed.** Both by argument: an unbounded wait stalls every client for a hook that hangs. A hook that

@@ -34,6 +34,8 @@ const FORCED_WAIT_FRACTION = 0.4;
 const REQUEST_DELAY_MS = 800;
 /** How long a forced drain waits for running handlers before it calls `handleFreeze`. */
 const FREEZE_HOOK_DELAY_MS = 200;
+/** How long snapshots wait for the `handleFreeze` of an aborted move. Below `BLOCKING_AGE_MS`. */
+const ABORTED_HOOK_TIMEOUT_MS = 3000;
 
 const EVENT_HANDLER_NAMES: (keyof Service)[] = [
   "handleWebSocketUpgrade",
@@ -220,9 +222,16 @@ export class Source {
     this.#hasCalledFreeze = true;
     // A checkpoint may overlap a drain, and the next attempt may begin before the hook has ended.
     const hold = this.state.holds.acquireHold("handleFreeze");
+    // The hook may wait for something that no longer happens after the abort.
+    const limitHold = () => {
+      hold.startTime = performance.now();
+      void setTimeout(ABORTED_HOOK_TIMEOUT_MS, undefined, { ref: false }).then(hold.release);
+    };
+    this.#move.signal.addEventListener("abort", limitHold);
     try {
       await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
     } finally {
+      this.#move.signal.removeEventListener("abort", limitHold);
       hold.release();
     }
   }

@@ -94,3 +94,19 @@ test("an open that waits for its connection does not follow handleFreeze", async
   await holder.waitUntilIdle();
   assert.deepEqual(calls, ["open", "data"]);
 });
+
+test("a handleFreeze that never settles does not block the moves after its abort", async () => {
+  let callCount = 0;
+  const driver = await ServiceDriver.start(() => ({
+    ...STATELESS_SERVICE,
+    handleFreeze: () => ++callCount === 1 && new Promise(() => {}),
+  }));
+  const { holder } = driver;
+  await holder.copyParts(Event.Prepare, 0);
+  const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
+  await waitUntil(() => callCount === 1);
+  await holder.sendEvent(Event.Resume);
+  await aborted;
+  await driver.moveService();
+  assert.equal(callCount, 2);
+});
