@@ -13,3 +13,6 @@ where release 0.3.0 reset none. A plain one reset 7 to 9 pipelining clients, in 
 
 **Test.** `test_queued_events_follow_handle_abort_and_precede_later_events`, and "queued events wait for an asynchronous
 handleAbort".
+
+**Not changed.** In Python, a subscription's messages still resume before the hook, as a second tester showed. A hook that awaits a reply on a subscription
+works in release 0.3.0, and would otherwise hang the service for good.

@@ -39,8 +39,8 @@ SLICE_DURATION_S = 0.001
 MAX_SNAPSHOT_ATTEMPTS = 5
 # How long a forced drain waits for running handlers before it calls `handle_freeze`.
 FREEZE_HOOK_DELAY_S = 0.2
-# How far an aborted `handle_freeze` may exceed the freeze timeout. Clients stall for under 2 s.
-FREEZE_HOOK_GRACE_S = 0.8
+# How far an aborted `handle_freeze` may exceed the freeze timeout. Clients stall meanwhile.
+FREEZE_HOOK_GRACE_S = 0.3
 # Replication starts only after the handlers and holds of this age have ended.
 SLOW_HOLD_AGE_S = 1.0
 SLOW_HOLD_POLL_INTERVAL_S = 0.02
