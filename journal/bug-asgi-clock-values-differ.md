@@ -8,3 +8,7 @@ The fixer of the ASGI adapter, a model, found it as the remainder of an earlier 
   rollout reads the clock again.
 - Cost: the startup analyzes its source twice. A reading that reaches a container, an object or a library still stays.
 - Test: `test_clock_values_of_the_startup_move`, and `test_rollout_reads_the_clock_again`.
+
+**Undone, and open again.** An independent tester of the recent fixes, a model, showed that a clock built from a wall and a monotonic reading stepped back by the
+service's age, as only the wall reading moved. An id made of the process id and the time kept the source's process id. Both were exact in 0.3.0.
+`test_values_that_mix_the_clock_and_the_process_stay` replaces the two tests.

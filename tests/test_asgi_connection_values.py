@@ -1,11 +1,9 @@
 """What an endpoint keeps outside its state and its plain variables is not reset by a move."""
 
-import contextlib
 from pathlib import Path
 
 import pytest
 from starlette.websockets import WebSocket
-from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
 from cluster import Cluster
@@ -263,61 +261,30 @@ def test_value_with_further_effect_refuses_the_move(
 
 
 SENDER_SOURCE = """
-import asyncio, time, uuid
+import asyncio, os, time
 from fastapi import FastAPI, WebSocket
 from splice_sdk import asgi
 
-app, senders = FastAPI(), {}
-
-@app.websocket("/sender/{name}")
-async def register_sender(websocket: WebSocket, name: str):
-    await websocket.accept()
-    senders[name] = websocket
-    if name == "slow":
-        await asyncio.sleep(0.2)
-    websocket.label, websocket.client_id = name, uuid.uuid4()
-    websocket.scope["start"] = time.time()
-    if not asgi.is_recovered(websocket):
-        await websocket.send_text("registered")
-    %s
+app = FastAPI()
 
 @app.websocket("/")
-async def evaluate_messages(websocket: WebSocket):
+async def send_heartbeats(websocket: WebSocket):
     await websocket.accept()
-    async for text in websocket.iter_text():
-        exec(text)
-        for sender in senders.values() if text == "pass" else ():
-            if getattr(sender, "label", "") in ("plain", "slow"):
-                await sender.send_text(sender.label)
-        await websocket.send_text("done")
+    websocket.pid = os.getpid()
+    while True:
+        await asyncio.sleep(0.5)
+        websocket.last_sent = websocket.scope["last_sent"] = time.time()
+        await websocket.send_text(str(websocket.pid))
 
 asgi.run(app)
 """
 
 
-@pytest.mark.parametrize(
-    ("name", "wait"),
-    [("event", "await asyncio.Event().wait()"), ("loop", "while True: await asyncio.sleep(3600)")],
-)
-def test_send_only_endpoint_with_a_lost_value_is_closed(
-    cluster: Cluster, tmp_path: Path, name: str, wait: str
-) -> None:
-    (path := tmp_path / "service.py").write_text(SENDER_SOURCE % wait)
-    ports = cluster.create_service(name, "ws", command=wrap_in_sidecar(build_python_command(path)))
-    url = f"ws://{cluster.gateways[0].public_ip}:{ports['ws']}/"
-    with contextlib.ExitStack() as stack:
-        control = stack.enter_context(connect(url, proxy=None))
-        senders = {
-            it: stack.enter_context(connect(f"{url}sender/{it}", proxy=None))
-            for it in ("plain", "slow", "attribute", "scope")
-        }
-        assert [it.recv(60) for it in senders.values()] == ["registered"] * len(senders)
-        control.send("senders['attribute'].label = 'a'; senders['scope'].scope['role'] = 'b'")
-        assert control.recv(60) == "done"
-        cluster.run_command("move", name)
-        for changed in ("attribute", "scope"):
-            with pytest.raises(ConnectionClosed, match="1012"):
-                senders[changed].recv(30)
-        control.send("pass")
-        assert senders["plain"].recv(60) == "plain"
-        assert senders["slow"].ping().wait(60)
+def test_send_only_endpoint_with_a_timestamp_moves(cluster: Cluster, tmp_path: Path) -> None:
+    (path := tmp_path / "service.py").write_text(SENDER_SOURCE)
+    command = wrap_in_sidecar(build_python_command(path))
+    port = cluster.create_service("heartbeat", "ws", command=command)["ws"]
+    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}/", proxy=None) as client:
+        source_pid = client.recv(60)
+        cluster.run_command("move", "heartbeat")
+        assert any(client.recv(60) != source_pid for _ in range(240))

@@ -144,32 +144,19 @@ def test_random_values_and_references_into_tables_move(tmp_path: Path) -> None:
 
 
 CLOCK_SOURCE = """
-import datetime
-START_NS, LOAD_TIME = time.time_ns(), datetime.datetime.now()
-BOOT_ID = f"boot-{START_NS}"
-app.debug = PROCESS_TIME = time.time()
+WALL_START, MONOTONIC_START = time.time(), time.monotonic()
+WORKER_ID = f"{os.getpid()}-{int(time.time())}"
 """
 
 
-def test_clock_values_of_the_startup_move(tmp_path: Path) -> None:
-    expression = "START_NS, str(LOAD_TIME), BOOT_ID, PROCESS_TIME == app.debug"
+def test_values_that_mix_the_clock_and_the_process_stay(tmp_path: Path) -> None:
+    expression = "WALL_START, MONOTONIC_START, WORKER_ID.startswith(f'{os.getpid()}-')"
     with ServiceTester(write_program(tmp_path, CLOCK_SOURCE), compares_output=False) as tester:
         tester.send_message(client := tester.connect_websocket(), expression)
         tester.send_message(client, expression)
     before, after = map(json.loads, client.messages)
-    assert after == [*before[:3], True]
-
-
-def test_rollout_reads_the_clock_again(cluster: Cluster, tmp_path: Path) -> None:
-    command = wrap_in_sidecar(write_program(tmp_path, CLOCK_SOURCE))
-    port = cluster.create_service("clock", "ws", command=command)["ws"]
-    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}/", proxy=None) as client:
-        client.send("START_NS")
-        start_ns = int(client.recv(60))
-        cluster.run_command("service", "update", "clock", "--", *command, "next-revision")
-        cluster.run_command("move", "clock")
-        client.send("START_NS")
-        assert int(client.recv(60)) > start_ns
+    assert (after[0] == before[0]) == (after[1] == before[1])
+    assert after[2]
 
 
 @pytest.mark.parametrize(

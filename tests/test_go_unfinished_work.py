@@ -51,12 +51,12 @@ def test_timer_that_the_target_does_not_activate_resets(cluster: Cluster, progra
         assert_reset(client)
 
 
-def test_timer_of_only_the_first_activation_resets(cluster: Cluster, program: str) -> None:
-    with run_service(cluster, "first-holder", program, "first-holder") as connect:
+def test_activated_timer_that_is_due_at_once_resets_nobody(cluster: Cluster, program: str) -> None:
+    with run_service(cluster, "due-timer", program, "due-timer") as connect:
         client = connect()
         assert client.send_request("total") == "100"
-        cluster.run_command("move", "first-holder")
-        assert_reset(client)
+        cluster.run_command("move", "due-timer")
+        assert client.send_request("total") == "100"
 
 
 def test_interrupted_timer_that_reaches_a_hub_resets_all(cluster: Cluster, program: str) -> None:

@@ -196,7 +196,6 @@ func (t *connTable[_]) listPendingWork() pendingWork {
 	c := &t.checks
 	work := pendingWork{Goroutines: streamsByFunction{}, NeverIdle: streamsByFunction{}}
 	work.Timers, work.ReplacementTimers = t.countTimers()
-	work.ActivatedTimers = t.listActivatedFunctions()
 	work.FilledChannels, work.LockedMutexes = c.history.filledChannels, c.history.lockedMutexes
 	if !c.isEnabled || len(c.startedCounts) == 0 {
 		return work

@@ -91,21 +91,6 @@ func (t *connTable[_]) countTimers() (counts, replacementCounts map[string]int) 
 	return counts, replacementCounts
 }
 
-// listActivatedFunctions returns those of the pending timers that HandleActivate has set.
-func (t *connTable[_]) listActivatedFunctions() map[string]bool {
-	a, names := t.checks.activatedTimers, map[string]bool{}
-	if len(a.isOriginal) == 0 {
-		return names
-	}
-	for _, timer := range t.listTimers() {
-		// A restart's timer may appear during HandleActivate, and has captured its connection.
-		if a.isOriginal[timer] && a.counts[timer.TimerKind] > 0 && !a.capturesConnection[timer.TimerKind] {
-			names[timer.Function] = true
-		}
-	}
-	return names
-}
-
 // findMissingTimers affects every stream, because a timer may change the shared state.
 func (t *connTable[_]) findMissingTimers(expected map[string]int) []loss {
 	if len(expected) == 0 || t.checks.variables.set == nil {
@@ -126,18 +111,12 @@ func (t *connTable[_]) describeTimerLosses(names []string) (losses []loss) {
 // periodic timer is missing while it runs.
 func (t *connTable[_]) checkReplacementTimers() {
 	work := t.checks.work
-	if len(work.ReplacementTimers)+len(work.ActivatedTimers) == 0 || t.checks.variables.set == nil {
+	if len(work.ReplacementTimers) == 0 || t.checks.variables.set == nil {
 		return
 	}
 	expected, actual := map[string]int{}, map[string]int{}
 	for name := range work.ReplacementTimers {
 		expected[name] = 1
-	}
-	for name := range work.ActivatedTimers {
-		// A revision may remove the function.
-		if t.checks.variables.set.FunctionNames[name] && !t.checks.localNames.HasFunction(name) {
-			expected[name] = 1
-		}
 	}
 	for kind, count := range t.checks.activatedTimers.counts {
 		if count > 0 {

@@ -28,8 +28,6 @@ type pendingWork struct {
 	Timers map[string]int
 	// ReplacementTimers counts those that stand for an expired timer of HandleActivate.
 	ReplacementTimers map[string]int
-	// ActivatedTimers has the functions of the pending timers that HandleActivate has set.
-	ActivatedTimers map[string]bool
 	// FilledChannels has the goroutines that wait for a time and refer to a channel with values.
 	FilledChannels streamsByFunction
 	// LockedMutexes has those that stayed locked beside an interrupted handler.

@@ -40,7 +40,7 @@ def run_step():
     return "free" if state["seats"][0] is EMPTY else "taken"
 """
 CASES = {
-    "clock": (SOURCE % "(time.time_ns(), 1)", "valid valid valid"),
+    "clock": (SOURCE % "time.time_ns()", "valid valid valid"),
     "library": (SOURCE % "tempfile.mktemp()", "valid valid valid"),
     "seat": (SEAT_SOURCE, "free free free"),
     "default": (DEFAULT_SOURCE, "valid valid valid"),
@@ -51,7 +51,7 @@ from fastapi import FastAPI, WebSocket
 from starlette.datastructures import MutableHeaders
 from splice_sdk import asgi
 
-app, state = FastAPI(), {"history": []}
+app, senders, state = FastAPI(), [], {"history": []}
 
 @app.websocket("/identifier")
 async def send_identifier(websocket: WebSocket):
@@ -68,6 +68,23 @@ async def send_size(websocket: WebSocket):
         if text == "set":
             names.append("name", text)
         await websocket.send_text(str(len(names)))
+
+@app.websocket("/sender")
+async def register_sender(websocket: WebSocket):
+    await websocket.accept()
+    websocket.label = "unset"
+    senders.append(websocket)
+    await asyncio.Event().wait()
+
+@app.websocket("/send-only")
+async def send_label(websocket: WebSocket):
+    await websocket.accept()
+    async for text in websocket.iter_text():
+        while not senders:
+            await asyncio.sleep(0.01)
+        if text == "set":
+            senders[0].label = text
+        await websocket.send_text(senders[0].label)
 
 @app.websocket("/event")
 async def send_flag(websocket: WebSocket):
@@ -119,10 +136,10 @@ asgi.run(app, state=state)
 def find_changed_endpoints(has_move):
     """Returns the endpoints whose reply to "get" differs from their earlier reply to "set"."""
     changes = {}
-    for path in ("identifier", "third-party", "event", "closure", "task"):
+    for path in ("identifier", "third-party", "send-only", "event", "closure", "task"):
         name = f"{path}-{int(has_move)}"
         url = cluster.create_python_service(name, ENDPOINT_SOURCE)
-        with connect_websocket(f"{url}/{path}") as client:
+        with connect_websocket(f"{url}/sender"), connect_websocket(f"{url}/{path}") as client:
             client.send("set")
             expected = receive_message(client, 30)
             if has_move:

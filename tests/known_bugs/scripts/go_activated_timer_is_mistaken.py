@@ -2,6 +2,7 @@
 
 hidden: a handler's timer has the function of an expired one, and must refuse the move
 late:   a goroutine of `HandleActivate` sets its timer after 1 s, which must not refuse it
+first:  only the first holder's `HandleActivate` sets a timer, which must refuse it
 The control case has a handler's timer without `HandleActivate`, which refuses the move.
 """
 
@@ -26,18 +27,22 @@ func scheduleRound(delay time.Duration) { time.AfterFunc(delay, func() { startup
 
 func serveClient(conn *splice.Conn[int]) {
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
-		if startup.Wait(); os.Args[1] != "late" {
+		if startup.Wait(); os.Args[1] != "late" && os.Args[1] != "first" {
 			scheduleRound(time.Hour)
 		}
 		fmt.Fprintln(conn, "done")
 	}
 }
 
-func activateService(*splice.Context, splice.InstanceInfo) error {
+func activateService(_ *splice.Context, info splice.InstanceInfo) error {
 	switch os.Args[1] {
 	case "hidden":
 		startup.Add(1)
 		scheduleRound(time.Second)
+	case "first":
+		if info.Activation == "fresh" {
+			scheduleRound(time.Hour)
+		}
 	case "late":
 		startup.Add(1)
 		go func() {
@@ -67,6 +72,6 @@ def can_move(cluster, program, case):
 with Cluster() as cluster:
     program = cluster.build_go_program("rounds", SOURCE)
     check_control(False, can_move(cluster, program, "control"))
-    expected = {"hidden": False, "late": True}
+    expected = {"hidden": False, "late": True, "first": False}
     observed = [it for it in expected if can_move(cluster, program, it) != expected[it]]
 report_result(not observed, "no mistaken timer", observed)

@@ -4,6 +4,7 @@ worker-pool:  a package channel of worker numbers, whose order does not matter
 table-loaded: the state points into a constant table with the time of its loading
 table-huge:   the state points into a constant table of 300,000 entries
 departed:     a client has left without stopping a timer that only closes its connection
+alias:        an interface refers to a cache that `LocalVariables` names
 The control case has none of these.
 """
 
@@ -27,16 +28,23 @@ type Item struct {
 
 type Player struct{ Item *Item }
 
+type Cache struct{ lines []string }
+
 var (
 	items   = map[string]*Item{"a": {Name: "a"}}
 	workers = make(chan int, 4)
 )
+
+var cache = &Cache{}
+var recorder any = cache
 
 func serveClient(conn *splice.Conn[Player]) {
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
 		switch os.Args[1] {
 		case "worker-pool":
 			workers <- <-workers
+		case "alias":
+			recorder.(*Cache).lines = append(cache.lines, lines.Text())
 		case "departed":
 			time.AfterFunc(time.Hour, func() { conn.Close() })
 			fmt.Fprintln(conn, "done")
@@ -58,10 +66,12 @@ func main() {
 	for index := 0; index < 300000 && os.Args[1] == "table-huge"; index++ {
 		items[fmt.Sprint(index)] = &Item{}
 	}
-	fmt.Println(splice.ConnServer[Player]{Split: bufio.ScanLines, Handle: serveClient}.Serve())
+	server := splice.ConnServer[Player]{Split: bufio.ScanLines, Handle: serveClient}
+	server.LocalVariables = []string{"cache"}
+	fmt.Println(server.Serve())
 }
 """
-CASES = ["worker-pool", "table-loaded", "table-huge", "departed"]
+CASES = ["worker-pool", "table-loaded", "table-huge", "departed", "alias"]
 TIMEOUT_S = 60
 
 

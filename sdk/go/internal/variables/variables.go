@@ -69,8 +69,6 @@ type Set struct {
 	types                    typeIndex
 	closures                 closureReader
 	functionHashes           map[uintptr]uint64
-	// FunctionNames has the qualified names of the application's functions.
-	FunctionNames map[string]bool
 	// handler keeps the captured variables alive.
 	handler any
 }
@@ -103,7 +101,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
 	s := &Set{Names: ignoredNames, values: map[string]variable{}, holderTypes: map[dwarf.Type]bool{}, handler: handler}
 	s.typeKinds, s.functionHashes = map[dwarf.Type]typeKind{}, map[uintptr]uint64{}
-	s.types.offsets, s.FunctionNames = map[uintptr]dwarf.Offset{}, map[string]bool{}
+	s.types.offsets = map[uintptr]dwarf.Offset{}
 	if state != nil {
 		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}
@@ -142,7 +140,7 @@ func (s *Set) readEntries(data *dwarf.Data, loadOffset uintptr, locals map[strin
 				entries.SkipChildren()
 			}
 		case entry.Tag == dwarf.TagSubprogram && isApplication:
-			functionName, s.FunctionNames[name] = name, true
+			functionName = name
 		case !isVariable:
 			entries.SkipChildren()
 		case len(location) != 9 || location[0] != addressOperation:

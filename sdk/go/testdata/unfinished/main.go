@@ -250,11 +250,14 @@ func main() {
 			}
 			return nil
 		}
-	case "first-holder":
+	case "due-timer":
 		server.HandleActivate = func(_ *splice.Context, info splice.InstanceInfo) error {
-			if info.Activation == "fresh" {
-				repeatHourly()
+			delay, fired := time.Hour, make(chan struct{})
+			if info.Activation != "fresh" {
+				delay = 0
+				defer func() { <-fired }()
 			}
+			time.AfterFunc(delay, func() { close(fired) })
 			return nil
 		}
 	case "periodic":

@@ -13,7 +13,6 @@ from typing import Any
 
 from .._owner import OWNER
 from ._bindings import is_regenerated
-from ._code import has_application_variables
 from ._dead_values import DeadValues
 from ._nodes import MISSING, SCALAR_TYPES, get_attributes, get_kind, pickle_data, read_digest
 from ._scope import RECOVERED_KEY, STREAM_KEY
@@ -71,7 +70,7 @@ class ValueReader:
         values: Values = {}
         for name, value in list_attached_values(websocket, self._dead_values):
             self._add_value(values, name, value, MAX_DEPTH)
-        if not websocket.is_reader or (names is None and websocket.reads_only_parameters()):
+        if names is None and websocket.reads_only_parameters():
             return values
         reassigned_names = websocket.list_reassigned_names() if names is None else names
         for name, value in websocket.get_live_variables().items():
@@ -169,10 +168,7 @@ def is_reproduced(name: str, expected: object, actual: object) -> bool:
 def list_attached_values(
     websocket: WebSocket, dead_values: DeadValues | None
 ) -> Iterator[tuple[str, object]]:
-    frames = websocket.list_frames()
-    if not websocket.is_reader:
-        frames = [it for it in websocket.list_all_frames() if has_application_variables(it.f_code)]
-    variables = (it for frame in frames for it in frame.f_locals.values())
+    variables = (it for frame in websocket.list_frames() for it in frame.f_locals.values())
     wrapper: Any = next((it for it in variables if get_kind(type(it)) == "connection"), None)
     scope = websocket.scope
     if wrapper is not None and wrapper is not websocket:

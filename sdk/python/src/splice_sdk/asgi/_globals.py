@@ -37,7 +37,7 @@ from ._changes import (
     record_baseline,
 )
 from ._code import list_stored_names
-from ._connection_values import MAX_RESTART_AGE_S, ValueReader, Values, find_lost_value
+from ._connection_values import MAX_RESTART_AGE_S, ValueReader, find_lost_value
 from ._dead_values import DeadValues
 from ._exclusions import Exclusions
 from ._flow import Await, list_source_names
@@ -132,7 +132,6 @@ class Globals:
         self._counters: dict[Key, Any] = {}
         self._late_nodes: dict[Key, Any] = {}
         self._sender_bindings: dict[WebSocket, dict[str, Any]] = {}
-        self._sender_values: dict[WebSocket, Values] = {}
         self._identifiers: dict[object, object] = {}
         self._program_checksum = compute_program_checksum(namespaces)
 
@@ -185,7 +184,6 @@ class Globals:
         self._changes = self._tracker.find_changes(len(self._host.websockets), is_source=True)
         self._check_lost_keys(self._changes.lost_keys)
         self._constants.moved_keys = self._changes.values.keys() | self._random_values.moving_keys
-        self._constants.moved_keys |= self._random_values.clock_keys
         for object_id in self._anchor_names.keys() & map(id, state_values):
             if (path := self._anchor_names[object_id]) in self.namespaces.holders:
                 self._constants.roots.pop(path, None)
@@ -203,8 +201,7 @@ class Globals:
         }
         # These move even if they equal their initial values.
         random_keys = self._random_values.moving_keys & values.keys()
-        clock_keys = self._random_values.clock_keys & values.keys()
-        aliases |= {key: values[key] for key in (random_keys | clock_keys) - set(self._lost_keys)}
+        aliases |= {key: values[key] for key in random_keys - set(self._lost_keys)}
         changes.constant_ids.difference_update(map(id, aliases.values()))
         aliases |= {
             key: it for key, it in changes.values.items() if self._may_share_objects(key, it)
@@ -230,7 +227,7 @@ class Globals:
         }
         reader = self._create_value_reader(shared_ids, encoder)
         for stream, websocket in self._host.websockets.items():
-            if connection_values := reader.read_values(websocket):
+            if websocket.is_reader and (connection_values := reader.read_values(websocket)):
                 bindings.setdefault(stream, {})[VALUES_KEY] = connection_values
         senders = (it for it in self._host.websockets.values() if not it.is_reader)
         awaits = {
@@ -312,7 +309,7 @@ class Globals:
             import_late_module(path)
         is_rollout = capture.program_checksum != self._program_checksum
         causes = self._random_values.list_losses(random_checksums, is_rollout)
-        for key in self._random_values.list_fixed_keys(random_checksums, is_rollout):
+        for key in self._random_values.list_fixed_keys(random_checksums):
             capture.variables.pop(key, None)
         faults = self._merge_changes(capture, unpickler, is_forced)
         if not is_rollout:
@@ -395,18 +392,6 @@ class Globals:
                     merger.identifiers[bindings[name]] = actual
         for key, node in nodes.items():
             self._merge_variable(key, node, merger)
-
-    def find_lost_sender_values(self) -> list[tuple[int, str]]:
-        """Compare each endpoint that only sends, unless its restart may still set values."""
-        senders, self._sender_values = self._sender_values, {}
-        return [
-            (sender.stream, sender.describe_lost_variable(name))
-            for sender, values in senders.items()
-            if sender.task and not sender.task.done()
-            if is_in_loop(sender.list_all_frames())
-            or self._host.tasks.classify_task(sender.task) is Wait.EVENT
-            if (name := find_lost_value(sender, values, is_rollout=False))
-        ]
 
     def _is_registering(self, sender: WebSocket) -> bool:
         if not sender.task or sender.task.done() or is_in_loop(sender.list_all_frames()):
@@ -526,8 +511,6 @@ class Globals:
             if not (websocket := self._host.websockets.get(stream)) or websocket.is_closed:
                 continue
             if not websocket.is_started:
-                if VALUES_KEY in bindings and not is_rollout:
-                    self._sender_values[websocket] = bindings[VALUES_KEY]
                 for node in bindings.values():
                     if type(node) is Node and node.kind == "queue" and not node.anchor:
                         merger.omit_node(node)

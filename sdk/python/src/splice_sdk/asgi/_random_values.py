@@ -1,7 +1,6 @@
 """The variables whose initial value is random, and so differs between the processes of a move."""
 
 import ast
-import datetime
 import inspect
 import os
 import uuid
@@ -22,10 +21,9 @@ from ._namespaces import (
     read_variables,
 )
 from ._nodes import SCALAR_TYPES, get_kind, list_items
-from ._randomness import GENERATOR_NAMES, OBJECT_ORIGIN, Origins, Randomness, is_wall_clock_call
+from ._randomness import GENERATOR_NAMES, OBJECT_ORIGIN, Origins, Randomness
 
 TOKEN_TYPES = {*SCALAR_TYPES, uuid.UUID}
-CLOCK_VALUE_TYPES = {*SCALAR_TYPES, datetime.datetime, datetime.date}
 PINNED_CAUSE = "the startup has passed it on, or it is too large"
 ROLLOUT_CAUSE = "a rollout cannot tell that from a new value"
 
@@ -37,8 +35,6 @@ class RandomValues:
     def __init__(self, namespaces: Namespaces, anchors: Anchors) -> None:
         # The variables that move even if they have not changed.
         self.moving_keys: set[Key] = set()
-        # The scalars that come from the wall clock. They move too, but not in a rollout.
-        self.clock_keys: set[Key] = set()
         self._namespaces = namespaces
         self._anchors = anchors
         self._checksums: dict[Key, int] = {}
@@ -60,9 +56,13 @@ class RandomValues:
         }
         randomness = Randomness(trees, fixed_names)
         origins = dict(self._list_origins(randomness))
-        escaped_origins = self._find_escaped_origins(randomness)
-        clock_values = Randomness(trees, fixed_names, is_wall_clock_call)
-        self.clock_keys = self._select_clock_keys(clock_values) - origins.keys()
+        escaped_origins = set(randomness.escaped_origins)
+        for target, stored_origins in randomness.stored_origins.items():
+            if any(
+                is_in_library
+                for _, is_in_library in self._resolve_target(target, dict(randomness.sources))
+            ):
+                escaped_origins |= stored_origins
         large_keys, remaining_cost = set(), MAX_MOVED_COST
         for key in sorted(origins, key=get_cost):
             if key not in self._checksums:
@@ -84,8 +84,8 @@ class RandomValues:
     def export_checksums(self, changed_keys: Container[Key]) -> RandomChecksums:
         """Return those that a target must compare with its own."""
         return {
-            key: (self._checksums.get(key, 0), False)
-            for key in (self.moving_keys - self._token_keys) | self.clock_keys
+            key: (self._checksums[key], False)
+            for key in self.moving_keys - self._token_keys
             if key not in changed_keys
         } | {key: (self._checksums[key], True) for key in self._pinned_keys}
 
@@ -104,29 +104,9 @@ class RandomValues:
             for line in self._middleware_lines
         ]
 
-    def list_fixed_keys(self, checksums: RandomChecksums, is_rollout: bool) -> list[Key]:
-        """Return the source's unchanged variables for which this process keeps its own values."""
-        moving_keys = self._checksums.keys() | (() if is_rollout else self.clock_keys)
-        return [key for key, it in checksums.items() if not it[1] and key not in moving_keys]
-
-    def _find_escaped_origins(self, randomness: Randomness) -> Origins:
-        escaped_origins = set(randomness.escaped_origins)
-        for target, stored_origins in randomness.stored_origins.items():
-            if any(
-                is_in_library
-                for _, is_in_library in self._resolve_target(target, dict(randomness.sources))
-            ):
-                escaped_origins |= stored_origins
-        return escaped_origins
-
-    def _select_clock_keys(self, clock_values: Randomness) -> set[Key]:
-        """A reading of the clock moves only if every variable that depends on it does."""
-        origins = dict(self._list_origins(clock_values))
-        fixed_origins = self._find_escaped_origins(clock_values)
-        for key in origins:
-            if type(self._anchors.initial_values[key]) not in CLOCK_VALUE_TYPES:
-                fixed_origins |= origins[key]
-        return {key for key, it in origins.items() if it.isdisjoint(fixed_origins)}
+    def list_fixed_keys(self, checksums: RandomChecksums) -> list[Key]:
+        """Return the source's unchanged random variables that are not random in this revision."""
+        return [key for key, it in checksums.items() if not it[1] and key not in self._checksums]
 
     def _list_origins(self, randomness: Randomness) -> Iterable[tuple[Key, Origins]]:
         tables = {it: randomness.list_origins(is_local=it) for it in (False, True)}

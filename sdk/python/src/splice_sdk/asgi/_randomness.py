@@ -6,7 +6,7 @@ See journal/bug-asgi-startup-values-differ.md.
 
 import ast
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from ._flow import LOGGING_NAMES
 from ._mutation import get_identifier
@@ -43,25 +43,9 @@ Origins = set[ast.AST]
 Name = tuple[Function | None, str]
 
 
-def is_generator_call(call: ast.Call) -> bool:
-    return get_identifier(call.func) in GENERATOR_NAMES
-
-
-def is_wall_clock_call(call: ast.Call) -> bool:
-    """An event loop's `time` is a monotonic clock, which has no meaning on another machine."""
-    name, receiver = get_identifier(call.func), getattr(call.func, "value", call.func)
-    return name in ("now", "utcnow", "time_ns") or name == get_identifier(receiver) == "time"
-
-
 class Randomness:
-    def __init__(
-        self,
-        trees: Iterable[ast.Module],
-        fixed_names: Iterable[str],
-        is_origin: Callable[[ast.Call], bool] = is_generator_call,
-    ) -> None:
+    def __init__(self, trees: Iterable[ast.Module], fixed_names: Iterable[str]) -> None:
         """A variable in `fixed_names` has got its value from the environment instead."""
-        self._is_origin = is_origin
         # Code outside the application has got these, and no move can replace them there.
         self.escaped_origins: Origins = set()
         # Those of them that are written directly in the arguments of a middleware.
@@ -235,7 +219,7 @@ class Randomness:
         is_harmless = name in CONTAINER_METHODS or name in (*LOGGING_NAMES, "run", "shuffle")
         if has_effect and not is_harmless:
             self.escaped_origins |= origins
-        return origins | ({call} if self._is_origin(call) else set())
+        return origins | ({call} if name in GENERATOR_NAMES else set())
 
     def _call_definitions(self, name: str, call: ast.Call) -> Origins:
         origins: Origins = set()

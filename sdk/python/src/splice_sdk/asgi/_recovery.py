@@ -101,8 +101,8 @@ class Recovery:
         )
         return bool(waits) and waits <= {Wait.EVENT, Wait.ITEM} and not is_working
 
-    def close_faulty_connections(self, lost_values: list[tuple[int, str]]) -> None:
-        faults = self._find_endpoint_faults() + self._find_lost_variables() + lost_values
+    def close_faulty_connections(self) -> None:
+        faults = self._find_endpoint_faults() + self._find_lost_variables()
         faults += self._find_missing_work(self._pending_work)
         faults += self._merge_globals()
         if any(stream == 0 for stream, _ in self._merge_globals()):

@@ -332,8 +332,7 @@ class AsgiService(Service):
         self._lifespan.is_starting = False
         if recovery:
             await self._host.wait_until_settled(EARLY_TIMEOUT_S)
-            lost_values = self._globals.find_lost_sender_values() if self._globals else []
-            recovery.close_faulty_connections(lost_values)
+            recovery.close_faulty_connections()
         self._resume_application()
 
     async def handle_stop(self, reason: StopReason) -> None:
