@@ -18,7 +18,7 @@ use super::{
     reservations::Reservations,
 };
 use crate::{
-    Decision, RecoveryStep, ReplicaStep,
+    Decision, ReplicaStep,
     query::describe_queue_wait,
     service::{MoveRecord, Position, ServiceRecord, TrialSubject},
 };
@@ -91,7 +91,7 @@ pub(super) fn plan_admissions(
         |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
-        admission.plan_spare_targets();
+        admission.decisions.extend(admission.capacity.plan_overdue_targets());
         admission.scan_queued_moves(&admitted);
         if admitted.is_empty() {
             admission.evict_blocking_replica();
@@ -172,18 +172,6 @@ impl<'a> MovePlanner<'a, '_> {
             self.capacity.set_budgets_ignored(true);
             self.admit_moves(max_blocked_count, Some(&is_overdue));
             self.capacity.set_budgets_ignored(false);
-        }
-    }
-
-    fn plan_spare_targets(&mut self) {
-        for service in self.observation.map.iter_in_transition() {
-            if let Some(target) = service.get_unhedged_target()
-                && let Some(host) = self.capacity.reserve_spare_target(service)
-            {
-                let (service_id, epoch) = (service.id(), target.first_placement.epoch);
-                let step = RecoveryStep::LaunchSpareTarget { service_id, epoch, host: host.into() };
-                self.decisions.push(step.into());
-            }
         }
     }
 

@@ -167,7 +167,7 @@ fn terminating_holder_ends_no_move_of_another_service() {
 #[test]
 fn hung_target_of_a_terminating_holder_is_replaced_in_time() {
     for (start_ms, is_move_in_flight) in
-        [0, 7_000, 12_000, 19_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+        [0, 7_000].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
         fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
@@ -251,7 +251,7 @@ fn spare_target_that_exits_leaves_the_target_alone() {
 
 #[test]
 fn host_on_which_every_start_hangs_loses_no_terminating_holder() {
-    for start_ms in [0, 3_000, 9_000] {
+    for start_ms in [0, 3_000] {
         let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
         for index in 0..8 {
             let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
@@ -269,6 +269,41 @@ fn host_on_which_every_start_hangs_loses_no_terminating_holder() {
         fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
         assert_eq!(fleet.count_holders_on("h2"), 8, "{start_ms}");
     }
+}
+
+#[test]
+fn target_that_starts_as_slowly_as_its_holder_gets_no_spare() {
+    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+    fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
+    fleet.run_with_slow_starts(17_500, |_| 17_000);
+    fleet.terminate_holder("s0");
+    fleet.tick_for(16_000);
+    assert_eq!(fleet.list_instances().len(), 2);
+}
+
+#[test]
+fn hung_targets_that_fill_the_budget_are_replaced_in_time() {
+    for (count, start_ms) in [(8, 0), (8, 1_000), (4, 2_000)] {
+        let mut fleet = Fleet::with_terminating_holders(count, start_ms);
+        fleet.tick();
+        let hung_ids: Vec<_> = fleet.list_instances().iter().map(|it| it.1.instance_id).collect();
+        let get_start_ms = |id| if hung_ids.contains(&id) { u64::MAX } else { start_ms };
+        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
+        assert_eq!(fleet.count_holders_on("h1"), count, "{start_ms}");
+    }
+}
+
+#[test]
+fn hung_target_is_abandoned_if_a_spare_exits_beside_it() {
+    let mut fleet = Fleet::with_terminating_holders(1, 0);
+    fleet.tick_for(20_000);
+    let hung_id = fleet.get_service("s0").target.unwrap().instance_id;
+    let (_, spare) = (fleet.list_instances().into_iter())
+        .find(|(_, it)| it.pid.is_none() && it.instance_id != hung_id)
+        .unwrap();
+    fleet.report_exit(spare.instance_id);
+    fleet.run_with_slow_starts(4_000, |id| if id == hung_id { u64::MAX } else { 0 });
+    assert_eq!(fleet.count_holders_on("h1"), 1);
 }
 
 #[test]

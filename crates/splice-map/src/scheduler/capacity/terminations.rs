@@ -23,6 +23,10 @@ impl TerminationStarts {
     pub fn is_below_limit(&self) -> bool {
         self.count < self.max_count
     }
+
+    pub fn remove_limit(&mut self) {
+        self.max_count = u32::MAX;
+    }
 }
 
 impl Capacity<'_> {
