@@ -9,6 +9,6 @@ for a fast program. That includes the target of a move from before the SIGTERM. 
 that waits longer would break the promise of `termination_timeout`.
 
 **Cost.** A target that needs 19 to 24 s, although its holder started at once, is now abandoned. No retry fits if the program needs over 10 s,
-and none is tried for a holder that started under release 0.3.0, whose start time is unknown. A [spare target](bug-shutdown-abandons-slow-target.md) has since replaced this retry.
+and none is tried for a holder that started under release 0.3.0, whose start time is unknown. A [spare target](bug-shutdown-abandons-slow-target.md) now replaces this retry where it can start.
 
 **Tests.** `hung_target_of_a_terminating_holder_is_replaced_in_time`, `slow_target_of_a_terminating_holder_is_kept`.

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
 
 
@@ -150,12 +151,35 @@ def test_exit_status_names_a_holder_that_died_before_its_signal(tmp_path: Path) 
         assert stop.returncode == 1
 
 
-def test_exit_status_names_a_holder_whose_replica_died_without_control(tmp_path: Path) -> None:
+def test_exit_status_omits_services_that_fail_over(tmp_path: Path) -> None:
+    outage_file = tmp_path / "outage"
+    command = ["sh", "-c", f'[ ! -e {outage_file} ] && exec "$@"', "sh", *LEDGER_COMMAND]
+    setting = "--set=control.scheduler.rebalance_delay_ms=0"
+    with run_dev_cluster(
+        tmp_path / "cluster", "--hosts=2", "--control-nodes=1", setting
+    ) as cluster:
+        names = [f"room-{index}" for index in range(16)]
+        for name in names:
+            create_service(cluster, name, "--replicas=1", "--", *command)
+        outage_file.touch()
+        arguments = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
+        stop = subprocess.run(arguments, capture_output=True, text=True)
+        # A loaded machine may drop a replica, whose service is then really lost.
+        promoted = [it for it in names if cluster.run_json("service", "get", it)["failover_count"]]
+        assert promoted
+        lost_names = stop.stderr.partition("connections: ")[2].strip().split(", ")
+        assert not set(promoted) & set(lost_names)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_exit_status_names_a_holder_whose_replica_died_without_control(
+    tmp_path: Path, signal_number: signal.Signals
+) -> None:
     with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
         create_service(cluster, "room", "--replicas=1", "--", *LEDGER_COMMAND)
         service = cluster.run_json("service", "get", "room")
         cluster.get_node("control-1").kill()
-        os.kill(service["replicas"][0]["pid"], signal.SIGKILL)
+        os.kill(service["replicas"][0]["pid"], signal_number)
 
         def has_only_copy() -> bool:
             return any(it.stat().st_size for it in cluster.directory.rglob("only-copy"))
@@ -167,4 +191,6 @@ def test_exit_status_names_a_holder_whose_replica_died_without_control(tmp_path:
             assert "Waiting for 1 instances" in stop.stderr.readline()
             os.kill(service["holder"]["pid"], signal.SIGKILL)
             assert "lost their state and connections: room" in stop.stderr.read()
+        if signal_number == signal.SIGSTOP:
+            os.kill(service["replicas"][0]["pid"], signal.SIGKILL)
         assert stop.returncode == 1

@@ -1,13 +1,13 @@
 """A shutdown moves a program that needs 12 s to start, although its first target hangs.
 
-There is only one other host, on which the next start would succeed.
+Two other hosts are idle, and the next start would succeed.
 """
 
 import subprocess
 
 from harness import BASE_PORT, BINARY, Cluster, count_failures, report_result
 
-with Cluster("--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
+with Cluster("--control-nodes=1", "--gateways=1", "--hosts=3") as cluster:
     fault_file = cluster.root / "fault"
     script = f"rm {fault_file} 2>/dev/null && sleep 100; sleep 12; exec {BINARY} example ledger"
     options = [f"--listen=tcp://0.0.0.0:{BASE_PORT}", "--host=host-1"]

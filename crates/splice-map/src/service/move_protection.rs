@@ -38,7 +38,7 @@ impl ServiceRecord {
 
     /// Frees the lock or the capacity that a target needs and the replica has. A terminating holder
     /// fails over instead, because its target may still not start.
-    pub(super) fn displace_replica(&mut self, cluster: &mut Cluster) {
+    pub fn displace_replica(&mut self, cluster: &mut Cluster) {
         if self.is_replica_last_resort() {
             self.promote_replica("the holder got SIGTERM, and no target has started", cluster);
         } else {

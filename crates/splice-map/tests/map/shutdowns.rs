@@ -315,6 +315,15 @@ fn targets_that_compete_for_a_host_are_kept() {
     }
 }
 
+/// A known issue: the limit on starts also applies to starts that do not compete.
+#[test]
+#[should_panic(expected = "holders missed the deadline")]
+fn slow_targets_that_do_not_compete_all_start_at_once() {
+    let mut fleet = Fleet::with_terminating_holders(24, 1_000);
+    fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| 20_000);
+    assert_eq!(fleet.count_holders_on("h0"), 0, "holders missed the deadline");
+}
+
 #[test]
 fn overloaded_host_starts_the_targets_that_fit_into_the_termination_timeout() {
     for (count, work_ms, expected_count) in [(24, 1_400, 16), (16, 2_800, 8), (60, 500, 45)] {
@@ -524,6 +533,21 @@ fn terminating_holder_fails_over_if_no_instance_can_start() {
         let holder = fleet.get_service("s0").holder;
         assert_eq!(holder.map(|it| it.instance_id), Some(replica_id), "case {case}");
     }
+}
+
+#[test]
+fn evacuation_promotes_the_replica_of_a_terminating_holder() {
+    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+    let [_, replica_id] = create_replicated_service(&mut fleet, true);
+    let host = fleet.get_service("s0").replicas[0].host.clone();
+    fleet.terminate_holder("s0");
+    fleet.tick_for(2_000);
+    let request = EvacuateRequest::default();
+    fleet.start_operation(Command::Evacuate { host: host.clone(), request });
+    assert_eq!(fleet.get_holder("s0").instance_id, replica_id);
+    fleet.run_for(5_000);
+    assert_eq!(fleet.count_holders_on(&host), 0);
+    assert_eq!(fleet.get_service("s0").generation.0, 1);
 }
 
 #[test]

@@ -93,9 +93,17 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn has_only_copy(&self) -> bool {
         self.context.is_active()
             && !self.context.is_finishing()
-            && !(self.is_gated()
-                && self.replication.is_in_sync
-                && self.replication.failure.is_none())
+            && !(self.is_gated() && self.replication.is_in_sync && !self.is_replica_lost())
+    }
+
+    /// Returns whether control has promoted the replica. That ends the replication as the replica's
+    /// loss does, and the agent's SIGTERM may overtake the view that tells the two apart.
+    pub fn is_deposed(&self, fetch_view: impl FnOnce() -> Option<InstanceView>) -> bool {
+        self.is_gated()
+            && fetch_view().is_some_and(|view| {
+                view.directive == Directive::Stop
+                    && view.dropped_replica_epoch < self.replication.epoch
+            })
     }
 
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.

@@ -66,7 +66,9 @@ impl<'a> Capacity<'a> {
                 self.get_host(host).ok().filter(|host| accepts_spare(host))?;
                 self.reserve_address(host, 1);
                 self.charge_spare_target(host);
-                Some(RecoveryStep::LaunchSpareTarget { service_id, epoch, host: host.into() }.into())
+                Some(
+                    RecoveryStep::LaunchSpareTarget { service_id, epoch, host: host.into() }.into(),
+                )
             }
             // The spare has exited. Only on the host of `target` can a lock of `target` explain that.
             Ok(host) if service.recovery.spare_target_id.is_some() && host != target.host => None,
