@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
+
 from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
 
 
