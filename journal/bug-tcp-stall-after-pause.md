@@ -36,7 +36,8 @@ A run with writes of 2 bytes did not finish in 55 s on either build. No network 
 
 **Cost.** Two system calls for each event of a blocked client, and up to 48 KiB of kernel memory.
 
-**Test.** `test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments` and
+**Test.** `test_gateway_accepts_every_segment_that_its_window_allows`,
+`test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments` and
 `test_receive_buffer_does_not_grow_for_a_queue_that_the_kernel_can_compact`. The tester's workload
 is kept unchanged as the benchmark `workloads/tcp-holder-pause.toml`, whose gate 5 checks the 2 s. Run it with
 `splice bench run workloads/tcp-holder-pause.toml --quick`. CI does not time it.

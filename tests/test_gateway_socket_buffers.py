@@ -4,12 +4,14 @@ import random
 import re
 import socket
 import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, run_dev_cluster
+from cluster import Cluster, run_dev_cluster, wait_until
 from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, ScriptedEndpoint
 from sidecar_commands import wrap_in_sidecar
 
@@ -56,20 +58,47 @@ def test_send_queues_of_persistent_connections_stay_within_the_pool(cluster: Clu
         assert queued_len <= (BUFFER_MIB << 20) + client_count * STALLED_QUEUE_BYTES
 
 
-def test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments(cluster: Cluster) -> None:
-    endpoint, generator = ScriptedEndpoint(cluster), random.Random(1)
-    with ExitStack() as stack:
-        clients = [stack.enter_context(endpoint.connect("pause")) for _ in range(40)]
-        witness = stack.enter_context(endpoint.connect("echo"))
+def fill_paused_clients(
+    endpoint: ScriptedEndpoint, client_count: int, stack: ExitStack
+) -> list[socket.socket]:
+    """Return clients of paused streams that have each sent 700 messages of mixed sizes."""
+    generator = random.Random(1)
+    clients = [stack.enter_context(endpoint.connect("pause")) for _ in range(client_count)]
+    witness = stack.enter_context(endpoint.connect("echo"))
+    for client in clients:
+        client.setblocking(False)
+    for _ in range(700):
         for client in clients:
-            client.setblocking(False)
-        for _ in range(700):
-            for client in clients:
-                with suppress(BlockingIOError):
-                    client.send(bytes(1 + int(generator.lognormvariate(5.5, 1.3))))
-            # The gateway sees each round before the next, however slowly it runs.
-            witness.sendall(b"x")
-            assert witness.recv(1) == b"x"
+            with suppress(BlockingIOError):
+                client.send(bytes(1 + int(generator.lognormvariate(5.5, 1.3))))
+        # The gateway sees each round before the next, however slowly it runs.
+        witness.sendall(b"x")
+        assert witness.recv(1) == b"x"
+    return clients
+
+
+def count_unacknowledged_segments(client: socket.socket) -> int:
+    """Return `tcpi_unacked`."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+    return int.from_bytes(info[24:28], sys.byteorder)
+
+
+def test_gateway_accepts_every_segment_that_its_window_allows(tmp_path: Path) -> None:
+    """A client whose segment is dropped backs off beyond the end of the pause."""
+    with (
+        run_dev_cluster(tmp_path / "cluster", *SMALL_CLUSTER_OPTIONS) as cluster,
+        ExitStack() as stack,
+    ):
+        clients = fill_paused_clients(ScriptedEndpoint(cluster), 400, stack)
+        wait_until(
+            lambda: not any(map(count_unacknowledged_segments, clients)), "no client in backoff"
+        )
+
+
+def test_receive_buffer_of_a_paused_stream_makes_space_for_small_segments(cluster: Cluster) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    with ExitStack() as stack:
+        fill_paused_clients(endpoint, 40, stack)
         text = "".join(list_sockets(endpoint.gateway.public_ip, endpoint.ports["tcp"]))
         buffer_sizes = map(int, re.findall(r",rb(\d+)", text))
         assert 2 * 65536 < max(buffer_sizes) < STALLED_QUEUE_BYTES
