@@ -1,4 +1,4 @@
-# A Node move restarted a module's cleared interval or ended loop
+# A Node move restarts a module's cleared interval or ended loop
 
 **Found by:** an independent tester of the clients, a model.
 
@@ -6,10 +6,14 @@
 
 **Cause:** The source listed only single timeouts as ended.
 
-**Fix:** It also lists a cleared interval that has left nothing in its process, unless a pending timer has the same callback. The target
-runs an ended loop again, since code may await it, and undoes as many iterations as the source has made.
+**Failed attempt:** The source also listed cleared intervals, and the target undid as many iterations of an ended loop as the source had
+made. An independent tester of that change, a model, found that it broke healthy programs, so it is undone:
 
-**Cost:** A loop that awaits I/O at the snapshot looks ended, so the target undoes its iterations up to its next I/O. The limit of 100
-iterations bounds that error. A longer loop that has ended still repeats.
+- A loop that awaits I/O or a promise has no pending timer, and so looked ended. Its undone iteration ran after the activation, and silently dropped new messages.
+- The target cleared an interval but not the local variable with its handle, so `loop ??= setInterval(tick)` never started the loop again.
+- An interval that polls, clears itself and sets up its process did not run on the target.
 
-**Test:** `sdk/typescript/test/repeated-timeouts.test.ts`.
+**Status:** Open.
+
+**Tests:** `tests/known_bugs/scripts/node_ended_module_timer_restarts.py`, which is expected to fail. The healthy programs are in
+`sdk/typescript/test/repeated-timeouts.test.ts`.

@@ -8,13 +8,11 @@
 
 **Fix:** If a listener is unfinished at the activation, the timeouts that run again do so before that wait.
 
-So does one tick of an interval that has resolved a promise of the startup, and a loop that has ended on the source resumes.
+**Cost:** Such a move pauses for 400 ms, after which the target cannot refuse. Intervals and loops still resume later,
+because they must first get the deadlines of the source.
 
-**Still open:** A listener that awaits the next tick of a running loop. The target cannot tell it from one that waits for a slow database,
-and has not yet registered its client. If the loop resumed, that client would silently miss its broadcasts, which is worse than a close.
+**Failed attempt:** The target also ran one tick of an interval that had resolved a promise, and resumed a loop that had ended on the
+source. That relied on recognizing ended loops, which failed (`bug-node-cleared-interval-restarts.md`), and was undone with it.
 
-**Cost:** Such a move pauses for 400 ms, after which the target cannot refuse.
-
-**Test:** `sdk/typescript/test/background-timers.test.ts` and `repeated-timeouts.test.ts`.
-`tests/known_bugs/scripts/node_listener_awaits_module_loop.py`
+**Test:** `sdk/typescript/test/background-timers.test.ts`. `tests/known_bugs/scripts/node_listener_awaits_module_loop.py`
 shows what remains.

@@ -12,7 +12,7 @@ It did so after the activation, on the moved state.
 **Failed attempt:** Refusing a timeout whose text has both effects did not see the code behind a promise. Running it
 before the clients are restored would spare them its output, but a check for an empty match would end the process.
 
-**Cost:** For such a program the pause copies the containers of `state`. For its output and other changes,
-see `bug-node-module-timeout-repeats-other-changes.md`.
+**Cost:** For such a program the pause copies the containers of `state`. Its output, its changes of parts, and those
+after a further wait still repeat: see `bug-node-module-timeout-repeats-other-changes.md`.
 
 **Test:** `sdk/typescript/test/background-timers.test.ts`.

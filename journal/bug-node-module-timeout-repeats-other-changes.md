@@ -1,27 +1,29 @@
-# A module's fired timeout repeated its output and its changes outside `state` after a move
+# A module's fired timeout repeats its changes outside `state` after a move
 
 **Found by:** an independent tester of the libraries' fixes, a model.
 
-**How it showed:** A round of `timers` ended twice, clients got "started" again, and a balance of 70 in a part or in `snapshot` was 170.
-Release 0.3.0 did the same.
+**How it showed:** A round of `timers` ended twice, and a balance of 70 in a part or in `snapshot` was 170. Release 0.3.0 did the same.
 
 **Cause:** The timeout runs again on the target, and the undo covered only `state`, for one turn of microtasks.
 
-**Fix:** The undo also covers `timers` and the sockets' properties, and discards output and closes. It extends to each timeout that such a
-run starts, if that has ended on the source. What the hooks move cannot be undone, because a second call of `restore` could start its
-timers twice. So with hooks the timeout runs before the target answers, and a change refuses the move with the timeout's line.
+**Fix:** Only for `timers`: the undo clears those that the timeout has set. Sockets, parts, `snapshot`, changes after a further
+wait, and a rollout from the 0.3.0 library, which lists no fired timeouts, remain open.
 
-**Failed attempt:** At first every fired timeout ran before the answer. That refused 6 of 12 healthy game loops with parts, because the
-first `sleep` of a module's loop looks like a single timeout. Now only one whose line has started a single timer can refuse.
+**Rejected without an attempt:** Before the restore, the timeout would see an empty match, and could end the service. A second
+call of a restore hook could start its timers twice. The target sees a change only after the activation, too late to refuse.
 
-**Still open:**
+**Failed attempt:** The undo also covered the sockets' properties and later timeouts, and discarded output. With hooks the timeout ran
+before the target answered, and a change of their values refused the move. An independent tester of that change, a model, found these
+regressions against release 0.3.0, so it is undone:
 
-- Code after I/O: a reply runs in the context of its socket, which the live service shares. An undo there would lose live changes.
-- A hook's value after a further wait: a later timeout would have to fire early to be refused, and would then win a race against I/O.
-- A forced move must not fail, and a source with the 0.3.0 library records no fired timeouts.
+- An undone later timeout ran after the activation, and silently dropped the messages that it served.
+- The undo emptied one of `localVariables` that a socket referred to.
+- With 45,000 players in `state`, the copies for four timeouts exceeded the freeze timeout.
+- `setTimeout(() => { tick(); setInterval(tick) })` with `snapshot` refused every move.
 
-**Cost:** A refusal for a program whose timeout changes a hook's value, even by one tick. Each undone run copies `state` and the sockets'
-properties, and calls `snapshot` twice.
+`sdk/typescript/test/repeated-timeouts.test.ts` has these programs, except the one that depends on the machine's speed.
 
-**Test:** `sdk/typescript/test/repeated-timeouts.test.ts`. `tests/known_bugs/scripts/node_module_timeout_repeats_changes.py`
+**Cost:** None measured.
+
+**Test:** `sdk/typescript/test/background-timers.test.ts`. `tests/known_bugs/scripts/node_module_timeout_repeats_changes.py`
 shows what remains.

@@ -10,7 +10,7 @@
 
 **Fix:** The target restricts the objects after `handleActivate`, if `state` or a socket reaches them.
 
-**Still open:** What only a hook moves stays writable. The target cannot tell `snapshot: () => rules` from `snapshot: () => Object.freeze({ ...game })`, whose copy `restore` keeps and the program goes on to edit.
+**Still open:** What only a hook moves stays writable. The target cannot tell `snapshot: () => rules` from `snapshot: () => Object.freeze({ ...game })`, whose copy `restore` keeps and the program goes on to edit. Without `parts`, so does `state` itself (`bug-node-state-reference-forks.md`).
 
 **Cost:** One walk of `state` and the sockets' properties at the activation, if the snapshot has such an object. Work that `handleActivate` does not await cannot edit them.
 

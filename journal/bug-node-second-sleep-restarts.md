@@ -1,4 +1,4 @@
-# A Node move restarted a module's second `sleep` in full
+# A Node move restarts a module's second `sleep` in full
 
 **Found by:** an independent tester of the clients, a model.
 
@@ -6,10 +6,10 @@
 
 **Cause:** The target starts the second timer only when it repeats the first, after it has matched the timers of the source.
 
-**Fix:** The source lists the remaining delay of each pending timeout of the modules outside a loop. A repeated run gives it that deadline.
+**Failed attempt:** The source listed the remaining delay of each pending timeout of the modules outside a loop, and a repeated run gave it
+that deadline. It missed two waits on one line. It also relied on the undo of later timeouts, which dropped messages
+(`bug-node-cleared-interval-restarts.md`), and was undone with that.
 
-**Cost:** None measured. A third timeout is still late if less of it remains than the whole delay of the second, which runs again first.
+**Status:** Open.
 
-**Still open:** Two waits on one line, or through one helper function, count as a loop, and so start again in full. The tester's own script has that form.
-
-**Test:** `sdk/typescript/test/repeated-timeouts.test.ts`.
+**Test:** `tests/known_bugs/scripts/node_second_sleep_restarts.py`, which is expected to fail.

@@ -1,4 +1,4 @@
-# A module's repeated timeout wiped a typed array in `state`
+# A module's repeated timeout wipes a typed array in `state`
 
 **Found by:** an independent tester of the clients, a model.
 
@@ -6,8 +6,10 @@
 
 **Cause:** The undo copied only containers.
 
-**Fix:** It also copies the bytes of buffers and the time of dates.
+**Failed attempt:** The undo also copied the bytes of buffers and the time of dates. That passed the tester's script, and no fault was
+traced to it. It was part of a wider undo that broke healthy programs (`bug-node-module-timeout-repeats-other-changes.md`), and was
+reverted with that. It has not been tested alone.
 
-**Cost:** One copy of those buffers for each undone run.
+**Status:** Open.
 
-**Test:** `sdk/typescript/test/repeated-timeouts.test.ts`.
+**Test:** `tests/known_bugs/scripts/node_timeout_undo_misses_buffers.py`, which is expected to fail.

@@ -104,16 +104,17 @@ testPrograms(WS_PRELUDE, {
       'state.rules.game === state && state.rules.role === ROLES.muted && rooms.get("a").rules === state.rules',
     ],
   ),
-  "state stays one object in a program without parts": {
+  "restore may empty state although snapshot has returned it": {
     source: `
       const state = { count: 0 };
-      wss.on("connection", (socket) => socket.on("message", () => {
-        socket.game ??= Object.seal(state);
-        socket.send([socket.game === state, Object.isSealed(state)].join());
-      }));
-      await serve({ state });`,
+      wss.on("connection", (socket) => socket.on("message", () => socket.send(++state.count)));
+      await serve({
+        state,
+        snapshot: () => state,
+        restore(value) { for (const key in state) delete state[key]; Object.assign(state, value); },
+      });`,
     messages: ["", ""],
-    expected: ["true,true", "true,true"],
+    expected: ["1", "2"],
   },
   "the hooks may edit values that the source had frozen": {
     source: `

@@ -1,4 +1,4 @@
-"""A move must keep a client whose connection listener awaits the next tick of a module's interval.
+"""A move must keep a client whose connection listener awaits a module's interval.
 
 The control case has no move.
 """
@@ -9,10 +9,8 @@ from node_support import WS_PRELUDE, NodeCluster, check_control_case
 SOURCE = (
     WS_PRELUDE
     + """
-const pendingCallbacks = [];
-setInterval(() => { for (const callback of pendingCallbacks.splice(0)) callback(); }, 50);
+const ready = new Promise((resolve) => setInterval(resolve, 50));
 wss.on("connection", async (socket) => {
-  const ready = new Promise((resolve) => pendingCallbacks.push(resolve));
   socket.on("message", async () => socket.send(await ready.then(() => "reply")));
   await ready;
 });

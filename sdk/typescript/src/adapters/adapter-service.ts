@@ -15,7 +15,7 @@ import type {
   Service,
   ServiceSettings,
 } from "../service.js";
-import { listContainers, saveContainers } from "./containers.js";
+import { assignContents, copyContainer, listContainers } from "./containers.js";
 import type { HttpConnection } from "./http-connection.js";
 import { emitRequest, HttpRequests, type RequestEvent } from "./http-requests.js";
 import { Timers, type TimersRecord } from "./movable-timers.js";
@@ -30,18 +30,17 @@ import {
   serializeValue,
   warmUpSerialization,
 } from "./serialization.js";
-import { checkValue, findProblem, isMovable } from "./value-graph.js";
+import { checkValue, findProblem } from "./value-graph.js";
 import { describeLoop } from "./variables/loop-variables.js";
 import { runInSlices } from "./variables/steps.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
-import { ModuleTimeouts, type TimeoutHistory, type TimeoutRecord } from "./work/module-timeouts.js";
+import { ModuleTimeouts, type TimeoutRecord } from "./work/module-timeouts.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { finishStartup, resumeConsumers, resumeSharedConsumers } from "./work/queue-consumers.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
-import { RepeatedEffects } from "./work/repeated-effects.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
 import { resumeTimers, scanSubjects, snapshotTimers } from "./work/timers.js";
 import { promoteYoungObjects } from "./young-generation.js";
@@ -94,7 +93,6 @@ interface Snapshot<Connections> extends RecoveryRecord {
   windows?: WindowRecord[];
   aliases?: Alias[];
   repeatedTimeouts?: TimeoutRecord[];
-  timeoutHistory?: TimeoutHistory;
 }
 
 /** Each connection is a part. `Connections` holds what can change without the adapter's notice. */
@@ -112,7 +110,6 @@ export abstract class AdapterService<Connections> implements Service {
   #callbackTimeoutMs: number;
   #initialKeys: string[];
   #moduleTimeouts: ModuleTimeouts;
-  #repeatedEffects: RepeatedEffects;
   #isForced = false;
   /** On a target, the parts since the last `promoteYoungObjects`. */
   #youngPartCount = 0;
@@ -158,14 +155,7 @@ export abstract class AdapterService<Connections> implements Service {
     if (this.#parts) this.#parts.context = context;
     this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
     this.#timers.attachContext(context);
-    this.#moduleTimeouts = new ModuleTimeouts(this.work, (location) =>
-      this.#repeatedEffects.startRun(location, [
-        this.saveState(),
-        this.#saveSockets(),
-        this.#timers.saveTimers(),
-      ]),
-    );
-    this.#repeatedEffects = new RepeatedEffects(this.work, options, this.#parts);
+    this.#moduleTimeouts = new ModuleTimeouts(this.work);
     context.state.callExternalHandler = (handler) => {
       ignoreCurrentInput();
       return this.work.serviceOwner.callFunction(handler);
@@ -315,7 +305,6 @@ export abstract class AdapterService<Connections> implements Service {
         endedModuleTimers,
       },
       repeatedTimeouts,
-      timeoutHistory: this.#moduleTimeouts.describeHistory(),
       loops: new Map(
         this.listOwners().flatMap((owner) => {
           const loop = describeLoop(owner);
@@ -338,8 +327,8 @@ export abstract class AdapterService<Connections> implements Service {
       bytes,
       (copy, replacements) => {
         movedState = copy.state;
-        replacements.set(movedState, state);
-        this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements);
+        // Without `parts`, a reference to `state` stays a copy, which `restore` may rely on.
+        this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
       },
       this.#restrictions,
     );
@@ -354,7 +343,7 @@ export abstract class AdapterService<Connections> implements Service {
       if (get && !set) Reflect.deleteProperty(movedState, key);
     Object.assign(state, movedState);
     for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
-    this.#moduleTimeouts.restoreTimeouts(snapshot.repeatedTimeouts ?? [], snapshot.timeoutHistory);
+    this.#moduleTimeouts.restoreTimeouts(snapshot.repeatedTimeouts ?? []);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
     const recovery = new Recovery(this.work, snapshot, startTime, this.#variableCheck);
@@ -364,27 +353,29 @@ export abstract class AdapterService<Connections> implements Service {
     if (restore && (hookValue || !this.options.snapshot || !snapshot.omissions?.length))
       await this.work.serviceOwner.callFunction(restore, this.options, hookValue);
     this.#recovery = recovery;
-    const verifyTimeouts = () =>
-      this.#repeatedEffects.verifyRuns(() => this.#moduleTimeouts.repeatTimeouts(true));
-    // Only a change of what the hooks move cannot be undone, and a forced move must not fail.
-    const canRefuse = !isForced && (this.options.snapshot || this.#parts);
-    await recovery.restoreListeners(callListeners, canRefuse ? verifyTimeouts : undefined);
+    await recovery.restoreListeners(callListeners);
   }
 
   async handleActivate(instance: InstanceInfo): Promise<void> {
     const subscriptions = [...this.context.state.subscriptions.values()];
     const lossCauses = subscriptions.flatMap((it) => it.lossCause ?? []);
+    const repeatTimeouts = () =>
+      this.#moduleTimeouts.repeatTimeouts(() => {
+        const [undoState, undoTimers] = [this.saveState(), this.#timers.saveTimers()];
+        return () => {
+          undoState();
+          undoTimers();
+        };
+      });
     await this.#recovery?.finishRecovery(lossCauses, () => {
       resumeSharedConsumers();
-      return this.#moduleTimeouts.resumeAwaitedTimers();
+      return repeatTimeouts();
     });
     this.#recovery = undefined;
     this.#parts?.forgetKeys();
     resumeConsumers();
     this.#timers.startInitialTimers();
-    const repetition = this.#moduleTimeouts
-      .repeatTimeouts()
-      .then(() => this.#moduleTimeouts.resumeStartedTimers());
+    const repetition = repeatTimeouts();
     resumeTimers(this.work.listTimers());
     const { handleActivate } = this.options;
     if (handleActivate) {
@@ -459,11 +450,6 @@ export abstract class AdapterService<Connections> implements Service {
     return false;
   }
 
-  /** Returns the function that undoes all changes of `state` from now on. */
-  protected saveState(): () => void {
-    return saveContainers(this.options.state ?? {});
-  }
-
   /**
    * Follows all hooks, which may edit the objects. It omits those that only a hook has moved, because
    * `snapshot` may have frozen a copy.
@@ -480,23 +466,12 @@ export abstract class AdapterService<Connections> implements Service {
     return this.listOwners().flatMap(({ connection }) => connection.socket ?? []);
   }
 
-  /** Like `saveState`, for the application's properties of the sockets. */
-  #saveSockets(): () => void {
-    const sockets = this.#listSockets();
-    const savedProperties = sockets.map((it) => this.collectSocketProperties(it) ?? {});
-    const undoChanges = saveContainers(savedProperties);
+  /** Returns the function that undoes all changes of `state` from now on. */
+  protected saveState(): () => void {
+    const containers = listContainers(this.options.state ?? {});
+    const copies = containers.map(copyContainer);
     return () => {
-      undoChanges();
-      for (const [index, socket] of sockets.entries()) {
-        const properties = savedProperties[index];
-        for (const [key, value] of Object.entries(this.collectSocketProperties(socket) ?? {}))
-          if (!Object.hasOwn(properties, key) && isMovable(value))
-            Reflect.deleteProperty(socket, key);
-        for (const [key, value] of Object.entries(properties)) {
-          // A new timer or function replaces a placeholder, and belongs to this process.
-          if (isMovable(Reflect.get(socket, key))) Reflect.set(socket, key, value);
-        }
-      }
+      for (const [index, copy] of copies.entries()) assignContents(containers[index], copy);
     };
   }
 

@@ -55,40 +55,6 @@ export function copyContainer(container: object): object {
   return Array.isArray(container) ? Object.assign(container.slice(), container) : { ...container };
 }
 
-/** Returns the function that undoes all changes from now on of the movable values that `root` reaches. */
-export function saveContainers(root: object): () => void {
-  const containers = listContainers(root);
-  const copies = containers.map(copyContainer);
-  const undoCallbacks = containers.flatMap((it) => listChildren(it).flatMap(saveLeaf));
-  return () => {
-    for (const undoChanges of undoCallbacks) undoChanges();
-    // Refilling an unchanged collection would restart its iterators.
-    for (const [index, copy] of copies.entries())
-      if (!hasSameContents(containers[index], copy)) assignContents(containers[index], copy);
-  };
-}
-
-function saveLeaf(value: unknown): (() => void)[] {
-  if (typeof value !== "object" || value === null) return [];
-  if (value instanceof Date) {
-    const time = value.getTime();
-    return [() => value.setTime(time)];
-  }
-  if (value instanceof ArrayBuffer) return saveLeaf(new Uint8Array(value));
-  if (!ArrayBuffer.isView(value)) return [];
-  const bytes = new Uint8Array(value.buffer, value.byteOffset, value.byteLength);
-  const copy = bytes.slice();
-  // A transfer empties a view.
-  return [() => bytes.length > 0 && bytes.set(copy)];
-}
-
-function hasSameContents(container: object, copy: object): boolean {
-  const [left, right] = [container, copy].map((it) =>
-    types.isMap(it) || types.isSet(it) ? listChildren(it) : Object.entries(it).flat(),
-  );
-  return left.length === right.length && left.every((it, index) => Object.is(it, right[index]));
-}
-
 /** Gives `target` the children of `source`, which is a container of the same kind. */
 export function assignContents(target: object, source: object): void {
   if (types.isMap(target)) {

@@ -19,8 +19,6 @@ export class Parts<Value = unknown> {
   context?: Context;
   /** @internal */
   aliases = new PartAliases();
-  /** @internal The calls of `markDirty` so far. */
-  changeCount = 0;
   /** The index of a name is its key in the current move. */
   #names: string[] = [];
   #indexes = new Map<string, number>();
@@ -31,7 +29,6 @@ export class Parts<Value = unknown> {
 
   /** Records that the part `name` was changed, added or removed. */
   markDirty(name: string): void {
-    this.changeCount++;
     if (this.context?.state.dirtyParts) this.context.markDirty(this.#getKey(name));
   }
 

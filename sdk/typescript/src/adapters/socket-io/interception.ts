@@ -59,7 +59,6 @@ export function observeServer(io: InternalServer, observer: Observer): void {
   interceptConnects();
   interceptEvents();
   interceptAcknowledgements(Object.getPrototypeOf(io.local));
-  interceptRepeatedOutput(Object.getPrototypeOf(io.local));
 }
 
 type ServerObject = { server: InternalServer } | InternalBroadcast | InternalAdapter;
@@ -160,27 +159,6 @@ function interceptEvents(): void {
       else emitEvent();
     };
     work.callListener(socket.run, socket, name, [data, handleResult], owner);
-  });
-}
-
-/** An event with an acknowledgement is sent again, because the code after it needs the answer. */
-function interceptRepeatedOutput(broadcastPrototype: InternalBroadcast): void {
-  const canWithhold = (work: PendingWork, values: unknown[]) =>
-    work.repeatedOutput && typeof values.at(-1) !== "function";
-  interceptMethod(Socket.prototype, "emit", (socket, values, { work }, emit) => {
-    if (!canWithhold(work, values)) return emit.apply(socket, values);
-    const { flags } = socket;
-    const emitEvent = () => emit.apply(Object.assign(socket, { flags }), values);
-    socket.flags = {};
-    return work.withholdOutput(emitEvent) || emitEvent();
-  });
-  interceptMethod(broadcastPrototype, "emit", (broadcast, values, { work }, emit) => {
-    const emitEvent = () => emit.apply(broadcast, values);
-    return (canWithhold(work, values) && work.withholdOutput(emitEvent)) || emitEvent();
-  });
-  interceptMethod(Socket.prototype, "disconnect", (socket, values, { work }, disconnect) => {
-    const disconnectSocket = () => disconnect.apply(socket, values);
-    return work.withholdOutput(disconnectSocket) ? socket : disconnectSocket();
   });
 }
 

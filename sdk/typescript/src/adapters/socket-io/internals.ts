@@ -138,7 +138,6 @@ export interface InternalSocket extends EventEmitter, Owned {
   onevent(packet: { id?: number; data?: unknown[] }): void;
   run(event: unknown[], done: Callback): void;
   emitReserved(name: string, ...values: unknown[]): unknown;
-  disconnect(close?: boolean): unknown;
   emitWithAck(name: string, ...values: unknown[]): Promise<unknown>;
   registerAckCallback(id: number, callback: Callback): void;
   _onerror(error: unknown): void;

@@ -13,7 +13,7 @@ import { ignoreCurrentInput, listSocketFeeds } from "./feed-sockets.js";
 import { NATIVE_KEY } from "./function-key.js";
 import { listPendingIo } from "./io.js";
 import type { Listener } from "./listeners.js";
-import { getCurrentOwner, OWNER, Owner } from "./owner.js";
+import { OWNER, Owner } from "./owner.js";
 import { createQueryMatcher, hasUnansweredWrite } from "./queries.js";
 import { listPendingTimers, observeResources, pendingPromises } from "./resources.js";
 import { getLoopTime, SERVICE_KEY, type TrackedTimer } from "./timers.js";
@@ -54,8 +54,6 @@ export class PendingWork {
   handleRecoveryError?: (owner: Owner, error: unknown) => void;
   /** Defined on a target until it has matched its timers. */
   handleTimerStart?: (timer: TrackedTimer) => void;
-  /** Defined while a module's timer repeats a run of the source: the calls of `withholdOutput`. */
-  repeatedOutput?: (() => void)[];
   /** The `id` of each timer that a connection's setup has started, in any holder. */
   readonly setupTimerIds = new Set<number>();
   /** Oldest first. */
@@ -75,13 +73,6 @@ export class PendingWork {
 
   get isCopying(): boolean {
     return this.state.dirtyParts !== undefined;
-  }
-
-  /** Returns whether the running code repeats output of the source, and then keeps `sendOutput`. */
-  withholdOutput(sendOutput: () => void): boolean {
-    if (!this.repeatedOutput || getCurrentOwner()) return false;
-    this.repeatedOutput.push(sendOutput);
-    return true;
   }
 
   /** Like `emitter.emit`, but it awaits the listeners, and an error closes only their connection. */

@@ -111,20 +111,12 @@ export class Recovery {
     this.#failures.push([connection, `${connection.description} ${problem}`]);
   }
 
-  /**
-   * Runs the connection listeners, and refuses an unforced move if a connection is not exact.
-   * `verifyModules` runs after them, and may refuse the move too.
-   */
-  async restoreListeners(
-    callListeners: () => void,
-    verifyModules?: () => Promise<void>,
-  ): Promise<void> {
+  /** Runs the connection listeners, and refuses an unforced move if a connection is not exact. */
+  async restoreListeners(callListeners: () => void): Promise<void> {
     this.work.handleRecoveryError = ({ connection }, error) =>
       this.addFailure(connection, `has a listener that fails on the target: ${error}`);
     callListeners();
-    const hasFinished = await this.#waitForListeners(RESTORE_TIMEOUT_MS);
-    if (verifyModules && !(hasFinished && this.#differences.length > 0)) await verifyModules();
-    if (hasFinished) this.#verifyConnections();
+    if (await this.#waitForListeners(RESTORE_TIMEOUT_MS)) this.#verifyConnections();
     if (this.record.isForced || this.#failures.length === 0) return;
     const [, cause, isTransient] = this.#failures.find((it) => !it[2]) ?? this.#failures[0];
     throw isTransient ? new Error(cause) : new MoveRefusedError(cause);

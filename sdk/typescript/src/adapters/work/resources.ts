@@ -45,8 +45,6 @@ export const pendingPromises = new Map<
 const timers = new Map<InternalTimeout, TrackedTimer>();
 /** By the key of a callback, where the application first started a timer with it. */
 const applicationLocations = new Map<number, [location: string, isDistinct: boolean]>();
-/** By `name`, how many timeouts the modules have started. */
-export const moduleTimeoutCounts = new Map<number | string, number>();
 let nextPurgeCount = MIN_PURGE_COUNT;
 let isObserving = false;
 
@@ -180,10 +178,7 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   if (timers.size > nextPurgeCount) listPendingTimers();
   const { id } = tracked;
   if (!owner || isBackground(owner)) {
-    const { name } = tracked;
-    tracked.lineage = extendLineage(timer, name, timer._repeat !== null);
-    if (!owner && timer._repeat === null)
-      moduleTimeoutCounts.set(name, (moduleTimeoutCounts.get(name) ?? 0) + 1);
+    tracked.lineage = extendLineage(timer, id || tracked.location, timer._repeat !== null);
     return;
   }
   tracked.followsWake =

@@ -69,11 +69,6 @@ export class TrackedTimer {
     this.id = key === NATIVE_KEY && name.startsWith("bound ") ? hashText(name) : key;
   }
 
-  /** Identifies its callback, or the line of a `sleep`. */
-  get name(): number | string {
-    return this.id || this.location;
-  }
-
   /** A package's timer is mostly housekeeping. A promise's timer with `unref` is mostly a timeout. */
   get isRequired(): boolean {
     const { owner, location, timer } = this;

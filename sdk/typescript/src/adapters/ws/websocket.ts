@@ -102,11 +102,6 @@ export class MovableWebSocket extends BaseWebSocket {
   send(data: unknown, options?: SendOptions | Callback, done?: Callback): void {
     const callback = typeof options === "function" ? options : done;
     if (!this.#checkOpen(callback)) return;
-    const { work } = this[OWNER];
-    if (work.repeatedOutput && work.withholdOutput(() => this.send(data, { ...options }))) {
-      if (callback) process.nextTick(callback, null);
-      return;
-    }
     attributeOutput();
     this.#sendInOrder(data, (it) => this.#sendMessage(it, options, callback));
   }
@@ -169,7 +164,6 @@ export class MovableWebSocket extends BaseWebSocket {
     if (Buffer.byteLength(text) > MAX_REASON_BYTES) {
       throw new RangeError(`The message must not be greater than ${MAX_REASON_BYTES} bytes`);
     }
-    if (this[OWNER].work.withholdOutput(() => this.close(code, reason))) return;
     const status = { code: code ?? NO_STATUS_CODE, reason: text };
     this._sentClose = status;
     this._readyState = WebSocket.CLOSING;
@@ -197,7 +191,6 @@ export class MovableWebSocket extends BaseWebSocket {
   /** Output within the window still arrives, as it would from a kernel's socket buffer. */
   terminate(): void {
     if (this._readyState === WebSocket.CLOSED) return;
-    if (this[OWNER].work.withholdOutput(() => this.terminate())) return;
     if (this.bufferedAmount > 0 || this.#queuedCalls) this._reset();
     else this.#endStream();
   }
