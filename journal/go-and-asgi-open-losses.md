@@ -13,6 +13,9 @@ visible state, so a change only exchanges a refusal for a silent loss.
 | A constant with its load time refuses moves. | Ignore times in the comparison. | `TestPointerToAChangedVariableRefusesTheMove` lost an update silently. |
 | A table of 300,000 entries refuses moves. | Raise the limit eightfold. | It moved, with a stall of 920 ms at load 50. A larger table then exceeds the freeze timeout without a name. |
 | A departed client's timer refuses moves. | Exempt a timer that has captured no open connection. | A grace period never freed its seat. |
+| An interface's value in a collection is reset. | Hash its dynamic value. | It found a `map[string]any`, but refused a slice of subscribers with their join times, and a table of commands with a scratch buffer. |
+| A channel of `struct{}` is emptied. | Hash its length. | It found the tickets, but refused a rate limiter that a ticker fills. |
+| A `sync.Map` is reset. | Hash its entries. | It found the scores, but refused a memo. |
 
 These have an argument, and no attempt:
 
@@ -31,6 +34,12 @@ These have an argument, and no attempt:
 | A third-party object in a local variable is reset. | Compare its pickle. | It found `MutableHeaders`, but refused a `random.Random()` and a `SequenceMatcher` whose reset no client sees. |
 | A silent task's local variable is reset. | Check it like that of a task that sends. | A loop that only logs its count was refused. |
 | A random argument of a task refuses moves. | Let the variable move. | The task kept the target's key while the variable had the source's, and a client saw both. |
+| A local `Event` or `Future` is reset. | Compare whether it is set. | It found both, but refused an endpoint whose event only tells a watchdog of its last message. |
+| A closure's variable is reset. | Compare its cells. | It found a counter, but refused a rate limiter's timestamp and a counter that is only logged. |
+| A field's random default changes. | Refuse it if code after the startup instantiates the class. | It found the key, but refused lazily created settings and an unread trace id, which move exactly. |
+
+Two have no attempt. An instance that the startup puts into `state` stops being its module's constant, although a dict or an `object()` stays it.
+The order of a set of strings depends on its process's hash seed.
 
 A library's random value, such as `tempfile.mktemp()`, has no attempt. The source code does not tell it from a path or an id that must stay with its process.
 

@@ -531,67 +531,27 @@ def test_counter_that_a_silent_loop_copies_into_the_state_refuses_the_move() -> 
             tester.send_message(client, "start")
 
 
-@pytest.mark.parametrize("kind", ["task", "callback"])
-def test_cancelled_timeout_stays_cancelled(kind: str) -> None:
+def test_move_does_not_repeat_the_done_callback_of_a_cancelled_task() -> None:
     def create_service(context: Context) -> Awaitable[Service]:
-        timeouts: dict[str, Any] = {}
+        state = {"chips": 100}
 
-        def start_timeout(name: str) -> None:
-            if kind == "task":
-                timeouts[name] = asyncio.create_task(remind_later())
-            else:
-                timeouts[name] = asyncio.get_running_loop().call_later(LONG_DELAY_S, print)
-
-        def run_command(name: str, text: str) -> str:
-            if text != "list":
-                timeouts[name].cancel()
-            if text == "restart":
-                start_timeout(name)
-            return " ".join(sorted(key for key, it in timeouts.items() if not it.cancelled()))
+        def take_stake(_: object) -> None:
+            state["chips"] -= 10
 
         async def serve_client(websocket: WebSocket) -> None:
             await websocket.accept()
-            start_timeout(websocket.url.path)
+            task = asyncio.create_task(remind_later())
+            task.add_done_callback(take_stake)
             async for text in websocket.iter_text():
-                await websocket.send_text(run_command(websocket.url.path, text))
+                if text == "play":
+                    task.cancel()
+                await websocket.send_text(str(state["chips"]))
 
-        app = Starlette(routes=[WebSocketRoute("/{name}", serve_client)])
-        return asgi.create_service(context, app)
+        app = Starlette(routes=[WebSocketRoute("/", serve_client)])
+        return asgi.create_service(context, app, state=state)
 
     with ServiceTester(create_service, compares_output=False) as tester:
-        first, second = tester.connect_websocket("/a"), tester.connect_websocket("/b")
-        tester.send_message(second, "restart")
-        tester.send_message(first, "cancel")
-        for _ in range(2):
-            tester.send_message(first, "list")
-    assert first.messages[1:] == ["/b", "/b"]
-
-
-def test_shared_task_that_another_client_has_replaced_keeps_running() -> None:
-    def create_service(context: Context) -> Awaitable[Service]:
-        tasks: list[asyncio.Task[None]] = []
-
-        def run_command(text: str) -> str:
-            if text == "replace":
-                tasks.pop().cancel()
-            if not tasks:
-                tasks.append(asyncio.create_task(repeat_reminder()))
-            return str(tasks[0].done())
-
-        async def serve_client(websocket: WebSocket) -> None:
-            await websocket.accept()
-            run_command("start")
-            async for text in websocket.iter_text():
-                await websocket.send_text(run_command(text))
-
-        return asgi.create_service(context, Starlette(routes=[WebSocketRoute("/", serve_client)]))
-
-    async def repeat_reminder() -> None:
-        while True:
-            await remind_later()
-
-    with ServiceTester(create_service, compares_output=False) as tester:
-        _, client = tester.connect_websocket(), tester.connect_websocket()
-        for text in ("replace", "check", "check"):
+        client = tester.connect_websocket()
+        for text in ("play", "get", "get"):
             tester.send_message(client, text)
-    assert client.messages == ["False"] * 3
+    assert client.messages[1:] == ["90", "90"]

@@ -1,4 +1,9 @@
-"""A task of the startup that has ended must not change the state again after a move."""
+"""Work that has ended must not run again after a move.
+
+startup: a finished task of the startup changes the state
+task:    a message has cancelled a login timeout's task
+timeout: a message has disarmed an `asyncio.timeout`
+"""
 
 from libraries_support import (
     Cluster,
@@ -13,7 +18,7 @@ import asyncio
 from fastapi import FastAPI, WebSocket
 from splice_sdk import asgi
 
-app, state, tasks = FastAPI(), {"chips": 0}, []
+app, state, tasks, timeouts = FastAPI(), {"chips": 0}, [], []
 
 async def add_chips():
     await asyncio.sleep(0.05)
@@ -30,22 +35,48 @@ async def serve_client(websocket: WebSocket):
         await tasks[0]
         await websocket.send_text(str(state["chips"]))
 
-asgi.run(app, state=state, local_variables=["tasks"])
+@app.websocket("/task")
+async def serve_with_task(websocket: WebSocket):
+    await websocket.accept()
+    timeouts.append(asyncio.create_task(close_later(websocket)))
+    async for text in websocket.iter_text():
+        if text == "login":
+            timeouts[0].cancel()
+        await websocket.send_text("disarmed" if timeouts[0].cancelling() else "armed")
+
+async def close_later(websocket):
+    await asyncio.sleep(3600)
+    await websocket.close()
+
+@app.websocket("/timeout")
+async def serve_with_timeout(websocket: WebSocket):
+    await websocket.accept()
+    async with asyncio.timeout(3600) as timeout:
+        async for text in websocket.iter_text():
+            if text == "login":
+                timeout.reschedule(None)
+            await websocket.send_text("disarmed" if timeout.when() is None else "armed")
+
+asgi.run(app, state=state, local_variables=["tasks", "timeouts"])
 """
 
 
-def get_chips(cluster, has_move):
-    name = f"match-{int(has_move)}"
-    with connect_websocket(cluster.create_python_service(name, SOURCE)) as client:
-        client.send("get")
-        assert receive_message(client, 60) == "10"
+# By name: the path, and the reply to each message.
+CASES = {"startup": ("", "10"), "task": ("/task", "disarmed"), "timeout": ("/timeout", "disarmed")}
+
+
+def is_case_exact(cluster, case, has_move):
+    name, (path, expected) = f"{case}-{int(has_move)}", CASES[case]
+    with connect_websocket(cluster.create_python_service(name, SOURCE) + path) as client:
+        client.send("login")
+        assert receive_message(client, 60) == expected
         if has_move:
             cluster.move_service(name)
         client.send("get")
-        return receive_message(client, 60)
+        return receive_message(client, 60) == expected
 
 
 with Cluster() as cluster:
-    check_control("10", get_chips(cluster, has_move=False))
-    observed = get_chips(cluster, has_move=True)
-report_result(observed == "10", "10 chips", observed)
+    check_control([], [it for it in CASES if not is_case_exact(cluster, it, has_move=False)])
+    observed = [it for it in CASES if not is_case_exact(cluster, it, has_move=True)]
+report_result(not observed, "no repeated work", observed)

@@ -30,10 +30,6 @@ class Owner:
         self.instance = instance
         # By task: the holds that end when it waits for a message of its client. None is any task.
         self.input_holds: dict[asyncio.Task[Any] | None, Hold] = {}
-        # The names of the cancelled tasks that it has created while `is_starting`.
-        self.cancelled_task_names: set[str] = set()
-        # By its callback's name: the last timer that it has set while `is_starting`.
-        self.initial_timers: dict[str, asyncio.TimerHandle] = {}
 
     def get_subscription_key(self) -> int:
         """Return what identifies its subscriptions in each process."""

@@ -29,8 +29,6 @@ def track_timers(loop: asyncio.AbstractEventLoop) -> None:
             handle = method(*arguments, **options)
             if is_application_file(sys._getframe(1).f_code.co_filename) and (owner := OWNER.get()):
                 application_timers[handle] = owner.is_in_setup()
-                if owner.is_starting:
-                    owner.initial_timers[get_callback_name(handle)] = handle
             return handle
 
         return set_timer
@@ -44,21 +42,12 @@ def list_callbacks(instance: InstanceState) -> list[Callback]:
     callbacks = []
     # asyncio has no public view of its timers.
     for handle in getattr(asyncio.get_running_loop(), "_scheduled", ()):
-        code = getattr(get_function(handle), "__code__", None)
+        function = handle._callback
+        function = function.func if isinstance(function, functools.partial) else function
+        code = getattr(function, "__code__", None)
         is_own = handle in application_timers or (code and is_application_file(code.co_filename))
         owner = handle._context.get(OWNER) if is_own and not handle.cancelled() else None
         if owner and owner.instance is instance:
-            name = get_callback_name(handle)
+            name = code.co_qualname if code else getattr(function, "__qualname__", "callback")
             callbacks.append(Callback(name, owner, handle, application_timers.get(handle, True)))
     return callbacks
-
-
-def get_function(handle: Any) -> object:
-    function = handle._callback
-    return function.func if isinstance(function, functools.partial) else function
-
-
-def get_callback_name(handle: asyncio.TimerHandle) -> str:
-    function = get_function(handle)
-    code = getattr(function, "__code__", None)
-    return str(code.co_qualname if code else getattr(function, "__qualname__", "callback"))

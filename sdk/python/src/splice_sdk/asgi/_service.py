@@ -24,7 +24,6 @@ from .._types import (
 )
 from . import _engine_io
 from ._anchors import Anchors
-from ._cancellations import Cancellations, list_cancellations, repeat_cancellations
 from ._code import Position, list_names
 from ._declared_state import DeclaredState
 from ._fastapi import can_route_ahead
@@ -76,7 +75,6 @@ class AsgiService(Service):
         # The requests that an earlier process has started.
         self._repeated_streams: set[int] = set()
         self._recovery: Recovery | None = None
-        self._cancellations: Cancellations = {}
         # The owner of timers and hooks, but for the tasks of a snapshot or restore.
         self._timer_owner, self._transfer_owner = HostedOwner(host), HostedOwner(host)
         self._timer_owner.is_recovered, self._transfer_owner.create_task = False, None
@@ -263,7 +261,6 @@ class AsgiService(Service):
                 and (checksums := compute_checksums(it.list_frames(), it.find_owner))
             },
             "pending_work": pending_work,
-            "cancellations": list_cancellations(host, websockets),
             "task_names": {record.name for record in host.tasks.records.values()},
             "is_forced": self.context.is_move_forced,
             "has_globals": bool(self._globals),
@@ -325,7 +322,6 @@ class AsgiService(Service):
         recovery, self._recovery = self._recovery, None
         if recovery:
             await recovery.restart_rest()
-            repeat_cancellations(self._host, self._cancellations)
         self._host.tasks.set_running(True)
         self._lifespan.is_starting = True
         await run_as(self._lifespan, self._hooks.handle_activate, instance)
@@ -412,7 +408,6 @@ class AsgiService(Service):
         self._state.import_fields(snapshot)
         self._held_requests = {stream: (head, body) for stream, head, body in snapshot["requests"]}
         self._repeated_streams = snapshot.get("repeated_streams", set())
-        self._cancellations = snapshot.get("cancellations", {})
         self._host.timers.restore_calls(*snapshot.get("timers", (0, {})))
         self._host.tasks.persistent_names |= snapshot.get("task_names", set())
         for stream, state in snapshot["states"].items():

@@ -225,7 +225,7 @@ class Tasks:
         )
         record.is_from_setup = self.is_in_setup(parent)
         record.uses_call = not self.ignored_names.isdisjoint(record.name.split("."))
-        if is_initial := owner.is_starting:
+        if owner.is_starting:
             self.persistent_names.add(record.name)
         if record.name in self._finite_names or record.name not in self.persistent_names:
             record.deadline = monotonic() + MAX_AWAITED_AGE_S
@@ -243,10 +243,6 @@ class Tasks:
 
         def remove_record(_: object) -> None:
             del self.records[task]
-            if is_initial and task.cancelling():
-                owner.cancelled_task_names.add(record.name)
-            elif not task.cancelling():  # A retry has run, and a target may need its result.
-                owner.cancelled_task_names.discard(record.name)
             coroutine.close()  # A task that is cancelled before its first step never starts it.
             hold.release()
             if record.expiry_timer:
