@@ -6,4 +6,4 @@ An independent tester of the clients and libraries, a model, found it: `seat is 
 - Fix: a plain `object` gets one too.
 - Cost: the snapshot of such a state is pickled twice.
 - Test: the `EMPTY` reference of `test_random_values_and_references_into_tables_move`, which failed first.
-- Open, with no attempt: a constant that the startup itself puts into `state`, and the order of a set of strings.
+- Open: [an instance that the startup itself puts into `state`](bug-asgi-state-instance-is-split.md), and the order of a set of strings.

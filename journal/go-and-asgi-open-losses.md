@@ -38,8 +38,7 @@ These have an argument, and no attempt:
 | A closure's variable is reset. | Compare its cells. | It found a counter, but refused a rate limiter's timestamp and a counter that is only logged. |
 | A field's random default changes. | Refuse it if code after the startup instantiates the class. | It found the key, but refused lazily created settings and an unread trace id, which move exactly. |
 
-Two have no attempt. An instance that the startup puts into `state` stops being its module's constant, although a dict or an `object()` stays it.
-The order of a set of strings depends on its process's hash seed.
+The order of a set of strings has no attempt. It depends on its process's hash seed.
 
 A library's random value, such as `tempfile.mktemp()`, has no attempt. The source code does not tell it from a path or an id that must stay with its process.
 

@@ -39,7 +39,20 @@ state = {"seats": [EMPTY] * 4}
 def run_step():
     return "free" if state["seats"][0] is EMPTY else "taken"
 """
+ALIAS_SOURCE = """
+class Game:
+    def __init__(self):
+        self.score = 0
+
+game = Game()
+state = {"game": game}
+
+def run_step():
+    game.score += 1
+    return "equal" if state["game"].score == game.score else "stale"
+"""
 CASES = {
+    "alias": (ALIAS_SOURCE, "equal equal equal"),
     "clock": (SOURCE % "time.time_ns()", "valid valid valid"),
     "library": (SOURCE % "tempfile.mktemp()", "valid valid valid"),
     "seat": (SEAT_SOURCE, "free free free"),
