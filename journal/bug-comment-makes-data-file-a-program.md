@@ -10,3 +10,5 @@ reshuffle policy no longer moved the service.
 **Cost.** None measured.
 
 **Test.** `comment_or_message_adds_no_data_file`.
+
+**Open again** for a comment that contains a whole import (`tests/known_bugs/scripts/commented_import_stops_policy_moves.py`). Removing comments [hid real imports](bug-backtick-hides-import.md), which is worse.

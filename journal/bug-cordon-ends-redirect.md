@@ -9,3 +9,6 @@ Found by an independent tester of the core, a model. A service on a cordoned hos
 **Cost.** A cordon counts as an evacuation while an earlier evacuation of that host is still listed.
 
 **Test.** `cordon_without_an_evacuation_ends_no_redirect`.
+
+**Open.** A second independent tester, a model, showed both costs on a cluster. The refused removal (`tests/known_bugs/scripts/cordoned_host_cannot_be_removed.py`) harms no client,
+so the fix stays. The cordon after an earlier evacuation needs a mark on the host that `uncordon` clears, which was not built.
