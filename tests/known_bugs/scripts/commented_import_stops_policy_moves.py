@@ -3,8 +3,15 @@
 The control case has no such comment.
 """
 
-import os, time
+import os
+import time
+
 from harness import BASE_PORT, BINARY, Cluster, report_result, wait_until
+
+
+def get_pid(name):
+    return cluster.get_json("service", "get", name)["holder"]["pid"]
+
 
 with Cluster("--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
     cases = {"control": "", "comment": "// Not require('./scores.json'), which caches."}
@@ -29,7 +36,6 @@ import("{os.environ["SPLICE_NODE_SDK"]}").then(({{ serve }}) => serve(() => ({{ 
             directory / "app.cjs",
         )
         (directory / "scores.json").write_text("[1, 2]")
-    get_pid = lambda name: cluster.get_json("service", "get", name)["holder"]["pid"]
     pids = {name: get_pid(name) for name in cases}
     cluster.run_command("reshuffle", "policy", "--interval=5")
     wait_until(lambda: get_pid("control") != pids["control"], 120)

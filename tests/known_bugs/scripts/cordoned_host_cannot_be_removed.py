@@ -4,8 +4,9 @@ A gateway has crashed. Then: cordon, move, wait 10 s, stop the agent, remove. Th
 """
 
 import signal
+import time
 
-from known_support import *
+from known_support import LISTEN_OPTION, Outcome, connect_ledger, run_cases
 from support import run_lab
 
 
