@@ -259,6 +259,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A move that the service failed or refused in the pause ended the holder](bug-failed-freeze-kills-holder.md)
 - [A replica's failed restore destroyed a holder that was only paused](bug-failed-promotion.md)
 - [A revision that failed after a further update was not remembered as failed](bug-failed-revision-not-latest.md)
+- [A holder was failed over 2 s after its outage had ended](bug-failover-after-outage-has-ended.md)
 - [A failover during a finish skipped the close handlers and `handle_stop`](bug-failover-in-finish-skipped-handlers.md)
 - [A failover reset HTTP requests that were a few seconds old](bug-failover-reset-young-upload.md)
 - [An unused key from a machine with a fast clock escaped a revocation of its name](bug-fast-clock-key.md)

@@ -7,10 +7,10 @@ replica was dropped.
 
 **Cause.** A regression of [the hook's hold](bug-abort-abandons-freeze-hook.md), which had no limit.
 
-**Fix.** The hold ends 3 s after the abort.
+**Fix.** The hold ends 3 s after the abort. With a replica, a further tester then measured stalls of 4 s, because the checkpoint waits too.
+So it then ends 0.3 s after the freeze timeout.
 
-**Cost.** A snapshot can fall inside a slower hook again. With a replica, a hook that never settles stalls clients for
-those 3 s.
+**Cost.** A snapshot can fall inside a slower hook again. With a replica, a hook that never settles stalls clients for those 0.3 s.
 
 **Test.** "a handleFreeze that never settles does not block the moves after its abort" in
 `sdk/typescript/test/move-hooks.test.ts`.
