@@ -8,10 +8,8 @@
 
 **Failed attempt:** The serializer listed the frozen, sealed and non-extensible objects, and the target restricted them again. An independent tester of that change, a model, found that a `restore` hook that edits its argument then throws: every move aborted, and SIGTERM lost the service. That is worse, so the change is undone.
 
-**Fix:** The target restricts the objects after `handleActivate`, if `state` or a socket reaches them.
+**Second failed attempt:** The target restricted the objects of `state` and the sockets after `handleActivate`. That crashed healthy targets, so it is undone too (`bug-node-restored-freeze-crashes-target.md`).
 
-**Still open:** What only a hook moves stays writable. The target cannot tell `snapshot: () => rules` from `snapshot: () => Object.freeze({ ...game })`, whose copy `restore` keeps and the program goes on to edit. Without `parts`, so does `state` itself (`bug-node-state-reference-forks.md`).
+**Status:** Open. The target cannot tell when its own startup has finished with an object.
 
-**Cost:** One walk of `state` and the sockets' properties at the activation, if the snapshot has such an object. Work that `handleActivate` does not await cannot edit them.
-
-**Tests:** `sdk/typescript/test/moved-values.test.ts`, whose case about the hooks fails with the first attempt. `tests/known_bugs/scripts/node_move_unfreezes_objects.py` shows what remains.
+**Tests:** `tests/known_bugs/scripts/node_move_unfreezes_objects.py` shows it. `sdk/typescript/test/moved-values.test.ts` guards against both attempts.

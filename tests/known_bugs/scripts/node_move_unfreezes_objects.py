@@ -1,4 +1,4 @@
-"""An object of the option `snapshot` that a handler has frozen must stay frozen.
+"""An object of `state` that a handler has frozen must stay frozen.
 
 The control case has no move.
 """
@@ -9,12 +9,12 @@ from node_support import WS_PRELUDE, NodeCluster, check_control_case
 SOURCE = (
     WS_PRELUDE
     + """
-let rules;
+const state = {};
 wss.on("connection", (socket) => socket.on("message", () => {
-  rules ??= Object.freeze({ limit: 1 });
-  socket.send(`${Object.isFrozen(rules)}`);
+  state.rules ??= Object.freeze({ limit: 1 });
+  socket.send(`${Object.isFrozen(state.rules)}`);
 }));
-await serve({ snapshot: () => rules, restore: (it) => { rules = it; } });
+await serve({ state });
 """
 )
 

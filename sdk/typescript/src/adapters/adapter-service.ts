@@ -24,12 +24,7 @@ import type { Alias } from "./part-aliases.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
-import {
-  deserializeValue,
-  type Restriction,
-  serializeValue,
-  warmUpSerialization,
-} from "./serialization.js";
+import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
 import { checkValue, findProblem } from "./value-graph.js";
 import { describeLoop } from "./variables/loop-variables.js";
 import { runInSlices } from "./variables/steps.js";
@@ -119,8 +114,6 @@ export abstract class AdapterService<Connections> implements Service {
   #omissions: string[] = [];
   /** Defined on a target from its restore until its activation. */
   #recovery?: Recovery;
-  /** On a target until its activation, the objects that were not extensible on the source. */
-  #restrictions: Restriction[] = [];
   /** The functions that end the operations of `#findUnmovableValues` and `#checkSubscribers`. */
   #unmovableValues: (() => void)[] = [];
 
@@ -323,15 +316,11 @@ export abstract class AdapterService<Connections> implements Service {
     const { state = {}, restore } = this.options;
     const startTime = performance.now();
     let movedState = {};
-    const snapshot = deserializeValue<Snapshot<Connections>>(
-      bytes,
-      (copy, replacements) => {
-        movedState = copy.state;
-        // Without `parts`, a reference to `state` stays a copy, which `restore` may rely on.
-        this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
-      },
-      this.#restrictions,
-    );
+    const snapshot = deserializeValue<Snapshot<Connections>>(bytes, (copy, replacements) => {
+      movedState = copy.state;
+      // Without `parts`, a reference to `state` stays a copy, which `restore` may rely on.
+      this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
+    });
     const { version, hookValue, movableTimers, isForced = false } = snapshot;
     if (version !== 1 && version !== SNAPSHOT_VERSION) {
       throw new Error(`unknown snapshot version ${version}`);
@@ -388,7 +377,6 @@ export abstract class AdapterService<Connections> implements Service {
     }
     this.work.observeBackgroundIntervals();
     await repetition;
-    this.#applyRestrictions();
     this.#requests.resumeRequests();
   }
 
@@ -448,22 +436,6 @@ export abstract class AdapterService<Connections> implements Service {
   /** Returns whether output waits in the adapter for a client to ask for it. */
   protected hasUnsentOutput(): boolean {
     return false;
-  }
-
-  /**
-   * Follows all hooks, which may edit the objects. It omits those that only a hook has moved, because
-   * `snapshot` may have frozen a copy.
-   */
-  #applyRestrictions(): void {
-    if (this.#restrictions.length === 0) return;
-    const properties = this.#listSockets().map((it) => this.collectSocketProperties(it));
-    const containers = new Set(listContainers([this.options.state, properties]));
-    for (const [object, level] of this.#restrictions.splice(0))
-      if (containers.has(object)) (Object[level] as (object: object) => unknown)(object);
-  }
-
-  #listSockets(): object[] {
-    return this.listOwners().flatMap(({ connection }) => connection.socket ?? []);
   }
 
   /** Returns the function that undoes all changes of `state` from now on. */

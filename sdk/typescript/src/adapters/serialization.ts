@@ -32,13 +32,9 @@ const SHARED_VIEW_FLAG = 64;
 interface Details extends Partial<Pick<ValueGraph, "prototypes" | "hiddenFields">> {
   /** The objects that a module has created at its start. */
   constants?: [object, id: number][];
-  restrictions?: Restriction[];
   /** The expressions whose `lastIndex` is not 0. */
   lastIndexes?: [RegExp, number][];
 }
-
-/** An object that is not extensible, with the function of `Object` that makes it so. */
-export type Restriction = [object, level: "freeze" | "seal" | "preventExtensions"];
 
 /** A container whose child containers are replaced by `[index]`, an index among the nodes. */
 type FlatNode = object;
@@ -55,19 +51,14 @@ export function warmUpSerialization(): void {
 export function serializeValue(value: unknown, options?: GraphOptions): Buffer {
   const { objects, depth, buffers, prototypes, hiddenFields } = checkValue(value, options);
   const constants: Details["constants"] = [];
-  const restrictions: Restriction[] = [];
   const lastIndexes: Details["lastIndexes"] = [];
   for (const object of objects) {
     if (object instanceof RegExp && object.lastIndex !== 0)
       lastIndexes.push([object, object.lastIndex]);
-    if (!Object.isExtensible(object) && isContainer(object)) {
-      const level = Object.isSealed(object) ? "seal" : "preventExtensions";
-      restrictions.push([object, Object.isFrozen(object) ? "freeze" : level]);
-    }
     const id = getConstantId(object);
     if (id !== undefined) constants.push([object, id]);
   }
-  const details: Details = { prototypes, hiddenFields, constants, restrictions, lastIndexes };
+  const details: Details = { prototypes, hiddenFields, constants, lastIndexes };
   const serializer = new ViewSerializer(listSharedBuffers(buffers));
   const isFlat = depth > MAX_DIRECT_DEPTH;
   if (isFlat) serializer.writeRawBytes(Buffer.of(FLAT_TAG));
@@ -77,14 +68,10 @@ export function serializeValue(value: unknown, options?: GraphOptions): Buffer {
   return serializer.releaseBuffer();
 }
 
-/**
- * `addReplacements` may name objects of this process that take the place of copies in the value.
- * All objects are writable, and `restrictions` receives those that were not.
- */
+/** `addReplacements` may name objects of this process that take the place of copies in the value. */
 export function deserializeValue<T>(
   bytes: Buffer,
   addReplacements?: (value: T, replacements: Map<unknown, object>) => void,
-  restrictions?: Restriction[],
 ): T {
   const [value, details] = readValues<T>(bytes);
   const { prototypes = [], hiddenFields = [], constants = [], lastIndexes = [] } = details;
@@ -102,8 +89,6 @@ export function deserializeValue<T>(
     const key = typeof name === "string" ? name : findSymbol(name[0]);
     if (key !== undefined) defineField(object, key, child, isEnumerable);
   }
-  for (const [object, level] of details.restrictions ?? [])
-    restrictions?.push([replacements.get(object) ?? object, level]);
   return value;
 }
 
