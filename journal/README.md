@@ -172,8 +172,11 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [`apply` refused a file with over 10,000 merge keys](bug-apply-merge-keys.md)
 - [`apply` made a new revision if the file was named with `..`](bug-apply-parent-path.md)
 - [A failed `--json apply --wait` printed the document of a success](bug-apply-wait-json.md)
+- [A cached ASGI result that is equal in every process refuses moves](bug-asgi-cached-constant-refuses-moves.md)
 - [An ASGI move silently changed a random key in a cached function, or one that a loop had stored in libraries' objects](bug-asgi-cached-random-key-changes.md)
+- [The ASGI adapter calls a cached `*args` or `**kwargs` function without arguments](bug-asgi-cached-varargs-function-is-called.md)
 - [`asgi.call_later` ran its function on copies of the objects](bug-asgi-call-later-runs-on-copy.md)
+- [A cancelled `loop.call_later` of an ASGI endpoint runs again after a move](bug-asgi-cancelled-callback-runs-again.md)
 - [A move restarted ASGI tasks that were cancelled or had ended](bug-asgi-cancelled-tasks-restart.md)
 - [An ASGI response with a relayed `Transfer-Encoding: chunked` header became status 500](bug-asgi-chunked-header.md)
 - [An ASGI move silently changed a constant that came from the clock](bug-asgi-clock-values-differ.md)
@@ -185,6 +188,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A move arms an ASGI endpoint's disarmed `asyncio.timeout` again](bug-asgi-disarmed-timeout-restarts.md)
 - [A failing ASGI shutdown after a move ran the endpoints' `finally` blocks](bug-asgi-failed-shutdown-unwinds.md)
 - [A forced ASGI move reverted a variable while its clients stayed connected](bug-asgi-forced-move-hides-lost-variable.md)
+- [An ASGI move lifted a deadline in whole seconds or in milliseconds](bug-asgi-integer-deadline-is-reset.md)
 - [An ASGI move lost late changes of a large table, and counts that were only logged](bug-asgi-large-table-changes-lost.md)
 - [A library's task called an ASGI application outside the holder](bug-asgi-library-task-not-gated.md)
 - [The tasks of an ASGI lifespan ran outside the holder during a slow startup or shutdown](bug-asgi-lifespan-task-outside-holder.md)
@@ -313,7 +317,9 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [One client's incomplete requests cost a Go server its state at SIGTERM](bug-go-incomplete-requests-block-moves.md)
 - [A Go service handled the input of clients that it had closed or refused](bug-go-input-after-close.md)
 - [A Go move is refused for an object that `LocalVariables` names, if an interface also refers to it](bug-go-interface-alias-refuses-moves.md)
+- [An idle Go handler's mutex behind an interface resets bystanders in a forced move](bug-go-interface-mutex-resets-bystanders.md)
 - [A Go move silently reset the application's data behind an interface](bug-go-interface-values-are-lost.md)
+- [A large table hid a locked Go mutex, so a connected client saw half of a change](bug-go-large-table-hides-mutex.md)
 - [A Go move dropped the fields beside an embedded `time.Time`](bug-go-marshaler-drops-fields.md)
 - [A Go move forked a pointer that a value with `MarshalBinary` shared](bug-go-marshaler-forks-shared-pointer.md)
 - [A forced Go move missed a locked mutex behind an interface, and a surviving client saw half of a change](bug-go-mutex-behind-interface.md)

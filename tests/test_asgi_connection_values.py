@@ -173,6 +173,8 @@ RECEIVE = "text = await websocket.receive_text(); "
         ("decimal.Decimal(100)", RECEIVE + "value -= 10"),
         ("None", RECEIVE + "value = value or datetime.datetime.now()"),
         ("time.time()", RECEIVE + "value = max(value, time.time() + 3600)"),
+        ("int(time.time())", RECEIVE + "value = max(value, int(time.time()) + 3600)"),
+        ("time.time() * 1000", RECEIVE + "value = max(value, (time.time() + 3600) * 1000)"),
         ("time.monotonic()", RECEIVE + "value = max(value, time.monotonic() + 3600)"),
         ("datetime.datetime.now()", RECEIVE + "value += datetime.timedelta(hours=1)"),
         ("itertools.count()", RECEIVE + "next(value)"),

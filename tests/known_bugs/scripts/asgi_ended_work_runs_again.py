@@ -1,8 +1,9 @@
 """Work that has ended must not run again after a move.
 
-startup: a finished task of the startup changes the state
-task:    a message has cancelled a login timeout's task
-timeout: a message has disarmed an `asyncio.timeout`
+startup:  a finished task of the startup changes the state
+task:     a message has cancelled a login timeout's task
+timeout:  a message has disarmed an `asyncio.timeout`
+callback: a message has cancelled a `loop.call_later`
 """
 
 from libraries_support import (
@@ -57,12 +58,22 @@ async def serve_with_timeout(websocket: WebSocket):
                 timeout.reschedule(None)
             await websocket.send_text("disarmed" if timeout.when() is None else "armed")
 
+@app.websocket("/callback")
+async def serve_with_callback(websocket: WebSocket):
+    await websocket.accept()
+    timeout = asyncio.get_running_loop().call_later(3600, print)
+    async for text in websocket.iter_text():
+        if text == "login":
+            timeout.cancel()
+        await websocket.send_text("disarmed" if timeout.cancelled() else "armed")
+
 asgi.run(app, state=state, local_variables=["tasks", "timeouts"])
 """
 
 
 # By name: the path, and the reply to each message.
-CASES = {"startup": ("", "10"), "task": ("/task", "disarmed"), "timeout": ("/timeout", "disarmed")}
+CASES = {"startup": ("", "10")}
+CASES |= {it: (f"/{it}", "disarmed") for it in ("task", "timeout", "callback")}
 
 
 def is_case_exact(cluster, case, has_move):

@@ -1,6 +1,7 @@
 """A forced move must not reset a client because its own idle handler holds a mutex.
 
-Another handler hangs, with no mutex. In the control case no handler holds one.
+Nor must it because a table is too large to search for mutexes. Another handler hangs, with no
+mutex. In the control case no handler holds one, and the table is empty.
 """
 
 from libraries_support import Cluster, LineClient, check_control, report_result
@@ -18,6 +19,7 @@ import (
 )
 
 var session sync.Mutex
+var table sync.Map
 
 func serveClient(conn *splice.Conn[int]) {
 	if os.Args[1] == "locked" && session.TryLock() {
@@ -31,6 +33,9 @@ func serveClient(conn *splice.Conn[int]) {
 }
 
 func main() {
+	for index := 0; os.Args[1] == "table" && index < 600_000; index++ {
+		table.Store(index, index)
+	}
 	fmt.Println(splice.ConnServer[int]{Split: bufio.ScanLines, Handle: serveClient}.Serve())
 }
 """
@@ -50,5 +55,5 @@ def is_bystander_kept(cluster, program, case):
 with Cluster() as cluster:
     program = cluster.build_go_program("sessions", SOURCE)
     check_control(True, is_bystander_kept(cluster, program, "control"))
-    is_kept = is_bystander_kept(cluster, program, "locked")
-report_result(is_kept, "a connected bystander", "that" if is_kept else "a reset")
+    observed = [it for it in ("locked", "table") if not is_bystander_kept(cluster, program, it)]
+report_result(not observed, "a connected bystander", f"a reset in {observed}")

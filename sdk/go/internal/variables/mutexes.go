@@ -19,7 +19,8 @@ func (h *HeldMutexes) UnlockAll() {
 }
 
 // TryLockMutexes locks the mutexes that the variables reach, a sync.RWMutex for reading. It also
-// returns the paths of those that are locked already. The caller must disable collections.
+// returns the paths of those that are locked already, and of the variables whose search exceeds MaxCost,
+// as their remainder may have a locked one. The caller must disable collections.
 func (s *Set) TryLockMutexes() (held HeldMutexes, lockedPaths []string) {
 	isHeld, isReported := map[any]bool{}, map[any]bool{}
 	w := objectWalker{Set: s, isExhaustive: true, selectsType: func(name string) bool { return lockTypes[name] != nil }}
@@ -63,7 +64,9 @@ func (s *Set) TryLockMutexes() (held HeldMutexes, lockedPaths []string) {
 			}
 		}
 	}
-	w.visitVariables()
+	for _, name := range w.visitVariables() {
+		lockedPaths = append(lockedPaths, name+" (too large to search)")
+	}
 	return held, lockedPaths
 }
 

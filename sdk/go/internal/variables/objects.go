@@ -36,14 +36,19 @@ func (s *Set) VisitObjects(selectsType func(string) bool, selectIndexes IndexSel
 	w.visitVariables()
 }
 
-func (w *objectWalker) visitVariables() {
+// visitVariables returns the names of the variables whose search has exhausted MaxCost.
+func (w *objectWalker) visitVariables() (oversizedNames []string) {
 	w.reachingTypes, w.flatTypes = map[dwarf.Type]bool{}, map[dwarf.Type]bool{}
 	for name, value := range w.values {
 		if !w.IsIgnored(name) {
 			w.visited, w.remainingCost = map[variable]bool{}, MaxCost
 			ignoreFaults(func() { w.visitValue(append(make([]byte, 0, maxPathBytes), name...), value) })
+			if w.remainingCost <= 0 {
+				oversizedNames = append(oversizedNames, name)
+			}
 		}
 	}
+	return oversizedNames
 }
 
 type objectWalker struct {

@@ -107,6 +107,12 @@ var (
 	guardedCondition = sync.NewCond(&guard{})
 )
 
+// world has a table that exhausts the search before it reaches guard.
+var world struct {
+	sessions sync.Map
+	guard    *guard
+}
+
 type guard struct{ sync.Mutex }
 
 type directGuard struct{ *sync.Mutex }
@@ -128,6 +134,7 @@ func selectMutex(variant string) sync.Locker {
 	return map[string]sync.Locker{
 		"sync-map-struct": storedGuard.(*guard), "condition-struct": guardedCondition.L,
 		"state-mutex": encoded, "array-key": keyedMutexes[[2]int{1, 2}], "sync-map": stored.(*sync.Mutex), "condition": condition.L,
+		"large-table": world.guard,
 	}[variant]
 }
 
@@ -269,6 +276,11 @@ func main() {
 		lobby = &hub{buffers: make(chan *bytes.Buffer, 8)}
 	case "state-mutex", "locking-state":
 		server.State = encoded
+	case "large-table":
+		world.guard = &guard{}
+		for index := 0; index < 600_000; index++ {
+			world.sessions.Store(index, index)
+		}
 	case "shared-ledger":
 		ledger := &encodedLedger{}
 		lockers["ledger"], server.State = ledger, &ledgerState{ledger}

@@ -30,6 +30,8 @@ CLASS_SUFFIX = ".__class__"
 DEADLINE_SUFFIX = ".(is ahead)"
 # A deadline is this far ahead of a clock.
 MIN_DEADLINE_S, MAX_DEADLINE_S = 1, 10**9
+# Seconds, milliseconds and nanoseconds.
+WALL_CLOCK_SCALES = (1, 1000, 10**9)
 EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
 DATA_PACKAGES = ("decimal", "fractions", "datetime", "array", "io", "numpy")
 FRAMEWORK_ATTRIBUTES = {
@@ -194,8 +196,7 @@ def list_named_items(container: Any) -> list[tuple[object, object]]:
 def is_timestamp(value: object) -> bool:
     if not isinstance(value, int | float):
         return False
-    # In seconds, milliseconds or nanoseconds.
-    clocks = [(time.time(), scale) for scale in (1, 1000, 10**9)]
+    clocks = [(time.time(), scale) for scale in WALL_CLOCK_SCALES]
     if type(value) is float and value:
         local_time = time.time() + time.localtime().tm_gmtoff
         clocks += [(time.monotonic(), 1), (local_time, 1)]
@@ -206,8 +207,9 @@ def classify_time(name: str, value: object) -> Values:
     """Each process compares `value` with its own clocks, as those of two machines differ."""
     if isinstance(value, datetime.datetime):
         offsets_s = [(value - datetime.datetime.now(value.tzinfo)).total_seconds()]
-    elif type(value) is float and value:
-        offsets_s = [value - time.time(), value - time.monotonic()]
+    elif isinstance(value, int | float) and 0 < value < 1 << 64:
+        offsets_s = [value / scale - time.time() for scale in WALL_CLOCK_SCALES]
+        offsets_s += [value - time.monotonic()] if type(value) is float else []
     else:
         return {}
     if any(-MAX_RESTART_AGE_S < it <= 0 for it in offsets_s):
