@@ -4,8 +4,9 @@ Found by an independent tester of the shutdown fixes, a model. The holder then e
 
 **Cause.** [Moves keep that replica](bug-shutdown-releases-last-replica.md), but the evacuation of its host released it directly.
 
-**Fix.** The evacuation promotes it unless the move is granted, and then moves it like any holder.
+**Fix.** The evacuation keeps it, and waits until the holder has moved or exited. The first fix
+[promoted it](bug-shutdown-promotes-faulty-replica.md).
 
-**Cost.** A failover and a move replace one move, also if the target would have started.
+**Cost.** The evacuation waits up to the termination timeout, also with `--force`. It fails if the move fails while the holder still runs.
 
-**Test.** `evacuation_promotes_the_replica_of_a_terminating_holder`.
+**Test.** `evacuation_keeps_the_replica_of_a_terminating_holder_until_its_move_ends`.

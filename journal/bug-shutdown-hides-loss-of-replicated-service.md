@@ -5,7 +5,7 @@ The tester's own case, in which the replica gets SIGTERM, did not show it.
 
 **Cause.** The holder counted its replica as in sync until control dropped it.
 
-**Fix.** It no longer counts a replica whose drop it has requested.
+**Fix.** It no longer counts a replica whose drop it has requested. It [now counts no replica](bug-shutdown-misjudges-lost-replica.md).
 
 **Cost.** The command may report a loss although a replica that the holder could not reach takes over.
 

@@ -6,8 +6,12 @@ It also exited with 0 for a lost service whose replica was silent while control 
 **Cause.** The holder counted a closed replication channel as the replica's loss, but not silence. A promoted replica closes the channel too, and the
 agent's SIGTERM can overtake the view that reports the promotion.
 
-**Fix.** Silence counts as a loss. Before such a holder exits, it reads its view, and records no loss if it is deposed.
+**Failed attempts.** Silence counted as a loss, and a holder whose view said that it was deposed recorded none. Another tester, a model, then got
+status 0 for a promoted replica that was dead or could not restore. Without that view, the failed `restore` still got status 0.
 
-**Cost.** That exit waits up to 1 s if control is down. A deposed holder that cannot reach control still records a loss.
+**Fix.** The holder no longer judges its replica. The command fails for each holder that exits without moving, and says that a replica may have taken over.
 
-**Tests.** `test_exit_status_names_a_holder_whose_replica_died_without_control`, `test_exit_status_omits_services_that_fail_over`.
+**Open.** It so fails for a lossless failover too (`tests/known_bugs/scripts/shutdown_fails_for_lossless_failover.py`, which replaces
+`test_exit_status_omits_services_that_fail_over`). Only control knows the outcome, and the command must work without it.
+
+**Tests.** `test_exit_status_names_a_holder_whose_replica_died_without_control`, `test_exit_status_names_a_holder_that_fails_over`.

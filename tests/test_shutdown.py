@@ -152,24 +152,17 @@ def test_exit_status_names_a_holder_that_died_before_its_signal(tmp_path: Path) 
         assert stop.returncode == 1
 
 
-def test_exit_status_omits_services_that_fail_over(tmp_path: Path) -> None:
+def test_exit_status_names_a_holder_that_fails_over(tmp_path: Path) -> None:
+    """The holder cannot tell whether the replica's `restore` succeeds."""
     outage_file = tmp_path / "outage"
     command = ["sh", "-c", f'[ ! -e {outage_file} ] && exec "$@"', "sh", *LEDGER_COMMAND]
-    setting = "--set=control.scheduler.rebalance_delay_ms=0"
-    with run_dev_cluster(
-        tmp_path / "cluster", "--hosts=2", "--control-nodes=1", setting
-    ) as cluster:
-        names = [f"room-{index}" for index in range(16)]
-        for name in names:
-            create_service(cluster, name, "--replicas=1", "--", *command)
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        create_service(cluster, "room", "--replicas=1", "--", *command)
         outage_file.touch()
         arguments = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
         stop = subprocess.run(arguments, capture_output=True, text=True)
-        # A loaded machine may drop a replica, whose service is then really lost.
-        promoted = [it for it in names if cluster.run_json("service", "get", it)["failover_count"]]
-        assert promoted
-        lost_names = stop.stderr.partition("connections: ")[2].strip().split(", ")
-        assert not set(promoted) & set(lost_names)
+        assert "lost their state and connections: room" in stop.stderr
+        assert stop.returncode == 1
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

@@ -97,7 +97,8 @@ pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
     shutdown.lost_services.sort_unstable();
     ensure!(
         shutdown.lost_services.is_empty(),
-        "these services did not move, and have lost their state and connections: {}",
+        "these services did not move and, unless a replica took over, have lost their state and \
+         connections: {}",
         shutdown.lost_services.join(", ")
     );
     Ok(())

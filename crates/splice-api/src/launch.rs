@@ -18,7 +18,7 @@ pub const FINISH_FILE_PATH: &str = "reports/finished";
 pub const STANDBY_FILE_PATH: &str = "reports/standby";
 /// `agent --stop-instances` creates this empty file in [`REPORT_DIRECTORY_NAME`] before its SIGTERM.
 pub const TERMINATION_FILE_PATH: &str = "reports/termination";
-/// This file in [`REPORT_DIRECTORY_NAME`] has a length while the instance's exit would lose its
+/// This file in [`REPORT_DIRECTORY_NAME`] has a length while the instance's exit may lose its
 /// service's state.
 pub const ONLY_COPY_FILE_PATH: &str = "reports/only-copy";
 /// How long a holder waits for its move after SIGTERM, unless its options say otherwise.

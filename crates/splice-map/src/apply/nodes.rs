@@ -302,7 +302,7 @@ impl RouteMap {
     }
 
     /// Releases the replicas on `host`. The scheduler rebuilds them elsewhere. That of a terminating
-    /// holder without a granted move is promoted instead.
+    /// holder stays until its move ends.
     pub(super) fn release_host_replicas(&mut self, host: &str) {
         let replicas: Vec<_> = (self.iter_host_instances(host))
             .filter(|(service, it)| service.is_any_replica(it.id()))
@@ -311,9 +311,7 @@ impl RouteMap {
         for (service_id, is_next) in replicas {
             self.update_service(service_id, |service, cluster| match is_next {
                 true => service.drop_next_replica(),
-                false if cluster.is_version_4() && service.route.pending.is_none() => {
-                    service.displace_replica(cluster)
-                }
+                false if cluster.is_version_4() && service.is_replica_last_resort() => {}
                 false => service.release_replica(cluster),
             });
         }

@@ -155,6 +155,15 @@ impl<'a> Observation<'a> {
         service
             .get_active_move()
             .filter(|it| service.can_displace_replica(it, &self.map.cluster))?;
+        // A promotion stops the holder, and the replica's host may be faulty. So a terminating holder
+        // waits for a spare target if there is a third host. Its exit still promotes the replica.
+        let holder_host = &service.get_holder()?.host;
+        if service.is_replica_last_resort()
+            && (self.map.cluster.hosts.iter())
+                .any(|(name, it)| !it.is_cordoned && name != holder_host && *name != replica.host)
+        {
+            return None;
+        }
         let timeout_ms = 2 * replica.start_duration_ms? + START_MARGIN_MS;
         let step = ReplicaStep::Release { epoch: replica.first_placement.epoch };
         self.has_elapsed(target.launched_at_ms, timeout_ms)

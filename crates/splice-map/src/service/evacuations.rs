@@ -10,6 +10,8 @@ const UNANSWERED_RELEASE_REASON: &str =
     "its holder does not answer control, so its replica stays on the host; force drops the replica";
 const HUNG_HOLDER_REASON: &str =
     "its holder is hung, so its replica stays on the host; `service restart` fails over to it";
+const TERMINATING_HOLDER_REASON: &str =
+    "its holder got SIGTERM and has not moved, so its replica stays on the host";
 const OLD_HOLDER_REASON: &str = "its holder does not answer control, and its library of release \
      0.3.0 would stall without its replica, which stays on the host";
 
@@ -23,12 +25,14 @@ pub(crate) struct PendingEvacuation {
 impl ServiceRecord {
     /// Once the replica is dropped or promoted, queues the move that each evacuation still needs.
     pub(super) fn advance_evacuations(&mut self, cluster: &mut Cluster) {
-        if self.replication.get_query().is_some_and(|query| query.is_release_requested) {
+        if self.replication.get_query().is_some_and(|query| query.is_release_requested)
+            || self.is_replica_last_resort()
+        {
             return;
         }
         for PendingEvacuation { operation_id, force } in std::mem::take(&mut self.evacuations) {
             // A record from a backup can name an operation that has finished since.
-            let operation = cluster.operations.get(&operation_id);
+            let operation = cluster.operations.get_mut(&operation_id);
             let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) else {
                 continue;
             };
@@ -42,6 +46,10 @@ impl ServiceRecord {
                 };
                 let request = MoveRequest { service, force, ..MoveRequest::default() };
                 self.enqueue_move(request, schedule, cluster);
+            } else if self.get_replica().is_some_and(|it| Some(&it.host) == operation.host.as_ref())
+            {
+                count_failure(operation, &self.spec.name, Some(TERMINATING_HOLDER_REASON), false);
+                cluster.finish_unwatched_operation(operation_id);
             } else {
                 cluster.reduce_move_count(operation_id);
             }

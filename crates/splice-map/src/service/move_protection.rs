@@ -32,13 +32,13 @@ impl ServiceRecord {
     }
 
     /// Returns whether the replica is all that survives the holder's SIGTERM if no target starts.
-    pub(super) fn is_replica_last_resort(&self) -> bool {
+    pub fn is_replica_last_resort(&self) -> bool {
         self.get_terminating_move().is_some() && self.replication.is_in_sync()
     }
 
     /// Frees the lock or the capacity that a target needs and the replica has. A terminating holder
     /// fails over instead, because its target may still not start.
-    pub fn displace_replica(&mut self, cluster: &mut Cluster) {
+    pub(super) fn displace_replica(&mut self, cluster: &mut Cluster) {
         if self.is_replica_last_resort() {
             self.promote_replica("the holder got SIGTERM, and no target has started", cluster);
         } else {

@@ -536,18 +536,34 @@ fn terminating_holder_fails_over_if_no_instance_can_start() {
 }
 
 #[test]
-fn evacuation_promotes_the_replica_of_a_terminating_holder() {
+fn evacuation_keeps_the_replica_of_a_terminating_holder_until_its_move_ends() {
     let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
     let [_, replica_id] = create_replicated_service(&mut fleet, true);
     let host = fleet.get_service("s0").replicas[0].host.clone();
+    let holder_id = fleet.get_holder("s0").instance_id;
     fleet.terminate_holder("s0");
     fleet.tick_for(2_000);
     let request = EvacuateRequest::default();
     fleet.start_operation(Command::Evacuate { host: host.clone(), request });
-    assert_eq!(fleet.get_holder("s0").instance_id, replica_id);
+    assert_eq!(fleet.get_holder("s0").instance_id, holder_id);
+    assert_eq!(fleet.get_service("s0").replicas[0].instance_id, replica_id);
     fleet.run_for(5_000);
+    assert_ne!(fleet.get_holder("s0").instance_id, holder_id);
+    assert!(fleet.get_service("s0").replicas.iter().all(|replica| replica.host != host));
     assert_eq!(fleet.count_holders_on(&host), 0);
     assert_eq!(fleet.get_service("s0").generation.0, 1);
+}
+
+#[test]
+fn hung_target_beside_the_replica_of_a_terminating_holder_causes_no_promotion() {
+    let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+    let [holder_id, replica_id] = create_replicated_service(&mut fleet, true);
+    fleet.terminate_holder("s0");
+    fleet.tick_for(1_000);
+    fleet.register_host("h2", "10.2.0.0/16:7000").unwrap();
+    fleet.tick_for(9_000);
+    assert_eq!(fleet.get_holder("s0").instance_id, holder_id);
+    assert_eq!(fleet.get_service("s0").replicas[0].instance_id, replica_id);
 }
 
 #[test]

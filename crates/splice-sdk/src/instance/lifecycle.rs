@@ -89,21 +89,15 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.advance_termination(driver);
     }
 
-    /// Returns whether the instance holds a running service that no replica can continue.
+    /// Returns whether the instance holds a running service. A replica does not count as a copy,
+    /// because the holder never learns whether it has restored.
     pub fn has_only_copy(&self) -> bool {
-        self.context.is_active()
-            && !self.context.is_finishing()
-            && !(self.is_gated() && self.replication.is_in_sync && !self.is_replica_lost())
+        self.context.is_active() && !self.context.is_finishing()
     }
 
-    /// Returns whether control has promoted the replica. That ends the replication as the replica's
-    /// loss does, and the agent's SIGTERM may overtake the view that tells the two apart.
-    pub fn is_deposed(&self, fetch_view: impl FnOnce() -> Option<InstanceView>) -> bool {
-        self.is_gated()
-            && fetch_view().is_some_and(|view| {
-                view.directive == Directive::Stop
-                    && view.dropped_replica_epoch < self.replication.epoch
-            })
+    /// Returns whether a retirement leaves the service to a replica.
+    pub fn depends_on_replica(&self) -> bool {
+        self.is_gated() && self.lifecycle.is_service_deleted != Some(true)
     }
 
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.

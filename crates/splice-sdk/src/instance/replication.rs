@@ -32,7 +32,7 @@ pub(super) struct Replication {
     /// The replica in control's view, until replication to it starts.
     next_replica: Option<Placement>,
     /// The epoch of the last replica to which replication has started.
-    pub(super) epoch: Epoch,
+    epoch: Epoch,
     /// Control has told this holder that no replica up to this epoch will be promoted.
     dropped_epoch: Epoch,
     /// `None` without a replica, and after a failure.
@@ -192,11 +192,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
             }
             Err(error) => self.fail_replication(error, driver),
         }
-    }
-
-    /// Returns whether the replica has failed or is silent, so that control must drop it.
-    pub(super) fn is_replica_lost(&self) -> bool {
-        self.replication.failure.is_some() || self.replication.next_request_time.is_some()
     }
 
     /// Starts replication, takes a checkpoint if one is due, and reports a lost replica.

@@ -79,11 +79,12 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
         true => Ok(StopReason::Terminated),
         false => event_loop.run_until_exit(&mut instance),
     };
-    let is_planned_exit = outcome.as_ref().is_ok_and(|it| *it != StopReason::Terminated);
-    let is_state_lost = !is_planned_exit
-        && instance.has_only_copy()
-        && !instance.is_deposed(|| event_loop.control.fetch_view());
-    event_loop.record_only_copy(is_state_lost);
+    let is_planned_exit = match outcome {
+        Ok(StopReason::Moved) => true,
+        Ok(StopReason::Retired) => !instance.depends_on_replica(),
+        _ => false,
+    };
+    event_loop.record_only_copy(!is_planned_exit && instance.has_only_copy());
     event_loop.stop_probes();
     let EventLoop { mut control, acceptor, .. } = event_loop;
     instance.shut_down(*outcome.as_ref().unwrap_or(&StopReason::Terminated), || {
