@@ -347,6 +347,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The idle timeout truncated a finished response for a slow reader](bug-idle-timeout-truncates-response.md)
 - [A deletion ignored the condition in its body](bug-ignored-request-body.md)
 - [Incomplete messages of clients kept a service from moving](bug-incomplete-messages-blocked-moves.md)
+- [After a disaster, `splice init` kept the lost control nodes in an unedited `operator.toml`](bug-init-keeps-lost-control-addresses.md)
 - [A repeated `splice init` overwrote an edited `operator.toml`](bug-init-overwrites-operator-file.md)
 - [A holder that reached only control still beat its replica in three cases](bug-isolated-holder-kept-service.md)
 - [Services without agents ignored `--concurrency`](bug-join-ignores-concurrency.md)
@@ -378,6 +379,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [One slow handler stalled all new requests in a move of a TypeScript service](bug-node-drain-stalls-requests.md)
 - [Timers and `once` listeners that had ended ran again on the target](bug-node-ended-timers-run-again.md)
 - [A Node service that exited after `finishService` lost its output](bug-node-exit-loses-output.md)
+- [A Node adapter loses replies to messages that a TCP FIN directly follows](bug-node-fin-loses-replies.md)
 - [A forced move closed clients whose handlers blocked nothing, and an error in `handleAbort` ended the holder](bug-node-forced-move-interrupts-young-handlers.md)
 - [SIGTERM lost messages of a declared subscription](bug-node-forced-move-loses-messages.md)
 - [A forced move rolled shared state back for clients that stayed connected](bug-node-forced-move-rolls-back-shared-state.md)
@@ -413,6 +415,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Changes to Fastify's request and to private fields of a request's objects were lost](bug-node-request-state-is-lost.md)
 - [A Node response hung after its first `drain`](bug-node-response-hangs-after-drain.md)
 - [A restartable wait outlived its request, and let later handlers overtake it](bug-node-restartable-wait-races.md)
+- [A Node move crashed a target whose startup fills an object of `state` and then freezes it](bug-node-restored-freeze-crashes-target.md)
 - [A rollout removed the permission check of connected Socket.IO clients](bug-node-rollout-drops-packet-middleware.md)
 - [A Node move restarts a module's second `sleep` in full](bug-node-second-sleep-restarts.md)
 - [A standby handled every message since its start again](bug-node-standby-replays-messages.md)
@@ -551,6 +554,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [`agent --stop-instances` exits with 0 if a holder dies before it gets SIGTERM](bug-shutdown-misses-loss-before-signal.md)
 - [A shutdown lost the services that waited for a move budget](bug-shutdown-outlasts-budget.md)
 - [A shutdown lost most services whose starts competed for a core or a disk](bug-shutdown-overloads-target-host.md)
+- [A shutdown promoted a replica on a faulty host, although the holder could have moved](bug-shutdown-promotes-faulty-replica.md)
 - [A host was quarantined because its shutdown had ended a starting target](bug-shutdown-quarantines-host.md)
 - [A shutdown lost a replicated service that `kill -9` would have kept](bug-shutdown-releases-last-replica.md)
 - [SIGTERM reset a pooled request that the gateway had just passed on](bug-shutdown-resets-pooled-request.md)

@@ -10,6 +10,8 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pytest
+
 from cluster import (
     LEDGER_COMMAND,
     SPLICE_BINARY,
@@ -134,3 +136,18 @@ def test_init_adds_a_control_node_to_an_operator_file_without_a_copy(tmp_path: P
     (tmp_path / "operator/operator.toml.generated").unlink()
     run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.1,127.8.1.2")
     assert "127.8.1.2:7400" in (tmp_path / "operator/operator.toml").read_text()
+
+
+@pytest.mark.parametrize(
+    ("address", "expected"), [("127.8.1.1", "127.8.1.2:7400"), ("localhost", "localhost:7400")]
+)
+def test_init_replaces_every_control_node_in_an_unedited_operator_file_without_a_copy(
+    tmp_path: Path, address: str, expected: str
+) -> None:
+    run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.1")
+    config_file = tmp_path / "operator/operator.toml"
+    config_file.write_text(config_file.read_text().replace("127.8.1.1", address))
+    (tmp_path / "operator/operator.toml.generated").unlink()
+    shutil.rmtree(tmp_path / "nodes/control-1")
+    run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.2")
+    assert expected in config_file.read_text()

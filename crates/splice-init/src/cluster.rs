@@ -93,6 +93,12 @@ pub fn create_operator_client(directory: &Path) -> Result<ControlClient> {
     Ok(splice_node::load_toml::<OperatorConfig>(&config_file)?.create_client(&config_file)?)
 }
 
+/// Returns the `control_addresses` of `config_file`, if each is an IP address with a port.
+fn read_control_addresses(config_file: &Path) -> Option<Vec<SocketAddr>> {
+    let mut config: toml::Table = splice_node::load_toml(config_file).ok()?;
+    config.remove("control_addresses")?.try_into().ok()
+}
+
 impl<'a> NodeWriter<'a> {
     fn new(
         cluster_directory: &'a Path,
@@ -175,7 +181,12 @@ impl<'a> NodeWriter<'a> {
         if self.purpose == Purpose::Test {
             return layout::write_atomically(&config_file, toml::to_string(&config)?);
         }
-        let addresses: Vec<_> = kept_nodes.iter().filter_map(|it| it.control_address()).collect();
+        let mut addresses: Vec<_> =
+            kept_nodes.iter().filter_map(|it| it.control_address()).collect();
+        if addresses.is_empty() {
+            // Every control node is replaced, so only the file still has the previous addresses.
+            addresses = read_control_addresses(&config_file).unwrap_or_default();
+        }
         let previous = OperatorConfig { control_addresses: addresses.into(), ..config.clone() };
         layout::write_operator_config(&config_file, &config, &previous)
     }
