@@ -219,6 +219,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A reference to an ASGI application's `state` object became a copy in a move](bug-asgi-state-back-reference.md)
 - [An ASGI move splits an instance that is in both a module's variable and `state`](bug-asgi-state-instance-is-split.md)
 - [The declared state of an ASGI application lost slots, private attributes and deletions](bug-asgi-state-loses-attributes.md)
+- [An ASGI move lifts a deadline that is infinite, a century ahead, or in monotonic milliseconds](bug-asgi-unusual-deadline-is-lifted.md)
 - [An ASGI endpoint that looped on `asyncio.wait` lost the message that it was handling](bug-asgi-wait-loop-loses-message.md)
 - [A loop of `wait_for(to_thread(...))` or `gather(to_thread(...), ...)` refused every ASGI move](bug-asgi-wrapped-thread-loop-refuses-moves.md)
 - [An ASGI writer task lost the messages that it had taken](bug-asgi-writer-task-loses-messages.md)
@@ -320,9 +321,11 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [An idle Go handler's mutex behind an interface resets bystanders in a forced move](bug-go-interface-mutex-resets-bystanders.md)
 - [A Go move silently reset the application's data behind an interface](bug-go-interface-values-are-lost.md)
 - [A large table hid a locked Go mutex, so a connected client saw half of a change](bug-go-large-table-hides-mutex.md)
+- [The search for Go mutexes ends silently on a long path](bug-go-long-list-hides-mutex.md)
 - [A Go move dropped the fields beside an embedded `time.Time`](bug-go-marshaler-drops-fields.md)
 - [A Go move forked a pointer that a value with `MarshalBinary` shared](bug-go-marshaler-forks-shared-pointer.md)
 - [A forced Go move missed a locked mutex behind an interface, and a surviving client saw half of a change](bug-go-mutex-behind-interface.md)
+- [The search for Go mutexes outlasted the pause, so SIGTERM lost the state](bug-go-mutex-search-outlasts-sigterm.md)
 - [An oversized request left a Go handler blocked in `Read`](bug-go-oversized-request-leaks-handler.md)
 - [A Go move lost a player's queued replies, which it took for a shared pool](bug-go-player-queue-counts-as-pool.md)
 - [A Go constant with thousands of pointer keys made every move time out](bug-go-pointer-keys-exceed-freeze-timeout.md)
@@ -555,6 +558,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A shutdown lost the services that waited for a move budget](bug-shutdown-outlasts-budget.md)
 - [A shutdown lost most services whose starts competed for a core or a disk](bug-shutdown-overloads-target-host.md)
 - [A shutdown promoted a replica on a faulty host, although the holder could have moved](bug-shutdown-promotes-faulty-replica.md)
+- [A shutdown promotes a replica whose restore fails, if the target waits for that replica's lock](bug-shutdown-promotes-replica-for-lock.md)
 - [A host was quarantined because its shutdown had ended a starting target](bug-shutdown-quarantines-host.md)
 - [A shutdown lost a replicated service that `kill -9` would have kept](bug-shutdown-releases-last-replica.md)
 - [SIGTERM reset a pooled request that the gateway had just passed on](bug-shutdown-resets-pooled-request.md)

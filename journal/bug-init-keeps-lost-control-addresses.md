@@ -7,7 +7,8 @@
 **Cause.** A regression of [keeping edited files](bug-init-overwrites-operator-file.md). A file of release 0.3.0 has no
 copy, so it was compared with the addresses of the kept control nodes, and there were none.
 
-**Fix.** If no control node is kept, a file that has only IP addresses and no other change counts as unedited.
+**Fix.** Without a copy, a file that has only IP addresses and no other change counts as unedited. A first fix applied that only if no control node was kept,
+and an independent tester, a model, showed the bug again by replacing the nodes one at a time.
 
 **Cost.** An IP address that the operator had put into such a file is replaced, as in release 0.3.0.
 

@@ -6,7 +6,7 @@ A repeated `splice key issue` did the same to a user's file.
 **Cause.** Both commands always wrote the file, to list new control nodes.
 
 **Fix.** They leave a copy in `operator.toml.generated`, and replace only a file that equals its copy. Otherwise they keep it, and say so.
-A file of release 0.3.0 has no copy, so `init` compares it with the addresses of the existing control nodes. The only other files that they
+A file of release 0.3.0 has no copy, so `init` [replaces it if it has only IP addresses](bug-init-keeps-lost-control-addresses.md). The only other files that they
 replace are credentials and control's list of planned members. `splice dev` still rewrites its directory.
 
 **Cost.** An edited file, or a user's file of release 0.3.0, does not get a new control node's address.

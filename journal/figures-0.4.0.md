@@ -1,12 +1,14 @@
 # What the fixes of 0.4.0 cost
 
 Each pair of builds alternated three times on an otherwise idle AMD EPYC virtual machine with 32 vCPUs, with affinity, seed 1 and the
-newer build's generator. All 36 runs were valid, passed every gate and had no wrong byte. Cells list the three runs in order, in ms at p99.
+newer build's generator. All 42 runs were valid, passed every gate and had no wrong byte. Cells list the three runs in order, in ms at p99.
 
 | workload | build | stall | bystanders | recovery |
 |---|---|---|---|---|
 | `production` | 0.3.0 | 25, 24, 24 | 25, 19, 20 | |
 | | `e89663c` | 18, 20, 20 | 17, 20, 17 | |
+| That, later | 0.3.0 | 35, 24, 24 | 23, 23, 22 | |
+| | `234e417` | 36, 34, 22 | 22, 24, 20 | |
 | `production-host-loss` | 0.3.0 | 283, 188, 108 | 166, 93, 79 | 872, 459, 614 |
 | | `e89663c` | 975, 815, 684 | 243, 136, 79 | 508, 537, 549 |
 | That, later | 0.3.0 | 182, 224, 226 | 170, 101, 101 | 1,106, 778, 721 |
@@ -21,6 +23,7 @@ newer build's generator. All 36 runs were valid, passed every gate and had no wr
 - **Protected moves are the one large cost.** The target holds its output during a whole copy to its replica. It also slept for
   batching after each 128 KiB. `1561640` removed that sleep, between the two pairs of `production-host-loss`, and the median fell from 815 to 561.
   The ranges overlap, and other commits lie between them. `one-machine-all-failures` ran before that change.
+- The storm's stall was lower than that of 0.3.0 in the first pair, and higher in the second. The second's ranges overlap, so three runs show neither a gain nor a loss.
 - The gateways' CPU time for each message did not change: 23.4 against 23.5 µs in `production`, and 22.4 against 23.0 with lost gateways.
 - A recovery is infinite if over 1% of the affected clients had no replacement connection that was served by the end of the run. That happens on both
   builds where gateways are killed for good. The cause is the workload's clients. In a traced run with 4,000 connections and one of four gateways

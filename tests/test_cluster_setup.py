@@ -151,3 +151,11 @@ def test_init_replaces_every_control_node_in_an_unedited_operator_file_without_a
     shutil.rmtree(tmp_path / "nodes/control-1")
     run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.2")
     assert expected in config_file.read_text()
+
+
+def test_init_replaces_one_control_node_in_an_operator_file_without_a_copy(tmp_path: Path) -> None:
+    run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.1,127.8.1.2,127.8.1.3")
+    (tmp_path / "operator/operator.toml.generated").unlink()
+    shutil.rmtree(tmp_path / "nodes/control-1")
+    run_splice("init", f"--directory={tmp_path}", "--control=127.8.2.1,127.8.1.2,127.8.1.3")
+    assert "127.8.2.1:7400" in (tmp_path / "operator/operator.toml").read_text()

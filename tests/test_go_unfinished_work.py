@@ -123,7 +123,7 @@ def test_move_waits_for_the_startup_of_its_target(cluster: Cluster, program: str
     "variant",
     [
         *("state-mutex", "array-key", "sync-map", "condition", "interface", "direct-value"),
-        *("boxed-value", "sync-map-struct", "condition-struct", "large-table"),
+        *("boxed-value", "sync-map-struct", "condition-struct", "large-table", "two-tables"),
     ],
 )
 def test_indirectly_reached_mutex_resets_all(cluster: Cluster, program: str, variant: str) -> None:

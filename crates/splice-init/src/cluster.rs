@@ -60,7 +60,7 @@ pub fn initialize_cluster<'a>(
     let (nodes, kept_nodes): (Vec<_>, Vec<_>) = topology.nodes.iter().partition(should_write);
     kept_nodes.iter().try_for_each(|node| writer.check_kept_node(node))?;
     nodes.iter().try_for_each(|node| writer.write_node(node))?;
-    writer.write_operator(&kept_nodes)?;
+    writer.write_operator()?;
     let members = list_control_nodes(directory, topology);
     if is_new_cluster {
         splice_control::bootstrap_cluster(&members)?;
@@ -169,7 +169,7 @@ impl<'a> NodeWriter<'a> {
         layout::write_atomically(&config_file, config.to_string())
     }
 
-    fn write_operator(&self, kept_nodes: &[&NodeSpec]) -> Result<()> {
+    fn write_operator(&self) -> Result<()> {
         let config_file = self.cluster_directory.join(layout::OPERATOR_CONFIG_FILE);
         let directory = config_file.parent().expect("the file is in a subdirectory");
         create_private_directory(directory)?;
@@ -181,12 +181,7 @@ impl<'a> NodeWriter<'a> {
         if self.purpose == Purpose::Test {
             return layout::write_atomically(&config_file, toml::to_string(&config)?);
         }
-        let mut addresses: Vec<_> =
-            kept_nodes.iter().filter_map(|it| it.control_address()).collect();
-        if addresses.is_empty() {
-            // Every control node is replaced, so only the file still has the previous addresses.
-            addresses = read_control_addresses(&config_file).unwrap_or_default();
-        }
+        let addresses = read_control_addresses(&config_file).unwrap_or_default();
         let previous = OperatorConfig { control_addresses: addresses.into(), ..config.clone() };
         layout::write_operator_config(&config_file, &config, &previous)
     }

@@ -36,15 +36,23 @@ func (s *Set) VisitObjects(selectsType func(string) bool, selectIndexes IndexSel
 	w.visitVariables()
 }
 
-// visitVariables returns the names of the variables whose search has exhausted MaxCost.
+// visitVariables returns the names of the variables whose search has exhausted MaxCost. An exhaustive
+// search has that limit for all variables together, because a pause that times out can lose the state.
 func (w *objectWalker) visitVariables() (oversizedNames []string) {
 	w.reachingTypes, w.flatTypes = map[dwarf.Type]bool{}, map[dwarf.Type]bool{}
+	w.remainingCost = MaxCost
 	for name, value := range w.values {
 		if !w.IsIgnored(name) {
-			w.visited, w.remainingCost = map[variable]bool{}, MaxCost
+			w.visited = map[variable]bool{}
+			if !w.isExhaustive {
+				w.remainingCost = MaxCost
+			}
 			ignoreFaults(func() { w.visitValue(append(make([]byte, 0, maxPathBytes), name...), value) })
 			if w.remainingCost <= 0 {
 				oversizedNames = append(oversizedNames, name)
+				if w.isExhaustive {
+					break
+				}
 			}
 		}
 	}

@@ -115,6 +115,9 @@ var world struct {
 
 type guard struct{ sync.Mutex }
 
+// Each of these is below the limit of the search, and their sum is above it.
+var firstGuards, secondGuards []*guard
+
 type directGuard struct{ *sync.Mutex }
 
 type boxedGuard struct {
@@ -134,7 +137,7 @@ func selectMutex(variant string) sync.Locker {
 	return map[string]sync.Locker{
 		"sync-map-struct": storedGuard.(*guard), "condition-struct": guardedCondition.L,
 		"state-mutex": encoded, "array-key": keyedMutexes[[2]int{1, 2}], "sync-map": stored.(*sync.Mutex), "condition": condition.L,
-		"large-table": world.guard,
+		"large-table": world.guard, "two-tables": &guard{},
 	}[variant]
 }
 
@@ -281,6 +284,11 @@ func main() {
 		for index := 0; index < 600_000; index++ {
 			world.sessions.Store(index, index)
 		}
+	case "two-tables":
+		for len(firstGuards) < 300_000 {
+			firstGuards = append(firstGuards, &guard{})
+		}
+		secondGuards = firstGuards
 	case "shared-ledger":
 		ledger := &encodedLedger{}
 		lockers["ledger"], server.State = ledger, &ledgerState{ledger}
