@@ -33,8 +33,11 @@ def program(tmp_path_factory: pytest.TempPathFactory) -> str:
 
 
 @contextlib.contextmanager
-def run_service(cluster: Cluster, name: str, *command: str) -> Iterator[Connect]:
-    ports = cluster.create_service(name, "tcp", command=wrap_in_sidecar(list(command)))
+def run_service(
+    cluster: Cluster, name: str, *command: str, freeze_timeout_ms: int = 1000
+) -> Iterator[Connect]:
+    sidecar_command = wrap_in_sidecar(list(command), f"--freeze-timeout-ms={freeze_timeout_ms}")
+    ports = cluster.create_service(name, "tcp", command=sidecar_command)
     address = (cluster.gateways[0].public_ip, ports["tcp"])
     with contextlib.ExitStack() as stack:
         yield lambda: LineClient(stack.enter_context(socket.create_connection(address, 60)))

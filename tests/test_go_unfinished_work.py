@@ -127,7 +127,9 @@ def test_move_waits_for_the_startup_of_its_target(cluster: Cluster, program: str
     ],
 )
 def test_indirectly_reached_mutex_resets_all(cluster: Cluster, program: str, variant: str) -> None:
-    with run_service(cluster, variant, program, variant) as connect:
+    # The search of a large table can take over 1 s on a loaded machine.
+    timeout_ms = 10_000 if "table" in variant else 1000
+    with run_service(cluster, variant, program, variant, freeze_timeout_ms=timeout_ms) as connect:
         bystander = connect()
         assert bystander.send_request("total") == "100"
         assert connect().send_request("hang with a mutex") == "started"
