@@ -11,5 +11,4 @@ a change.
 
 **Cost.** None.
 
-**Test.** None yet. The README lists it with `tests/known_bugs/scripts/go_unfinished_work_is_lost.py`, which has no such
-case.
+**Test.** `tests/known_bugs/scripts/go_long_list_hides_mutex.py`, which is expected to fail.

@@ -5,13 +5,13 @@
 **Symptom.** The program takes a lock of its host, the first target is on the replica's host, and `restore` fails there.
 The service was lost although a third host was healthy. Release 0.3.0 moves it.
 
-**Cause.** By reading, a terminating holder fails over to free its replica's lock, and control does not know whether the
-replica can restore.
+**Cause.** A regression of [waiting for a spare target](bug-shutdown-promotes-faulty-replica.md). The move's next replica already has the lock on the third host, so the spare blocks too.
+Without any fault, the holder then exits after 26 s and its replica takes over, where release 0.3.0 moves it at once. Dropping the next replica for a spare may fix it.
 
 **Fix.** None, and none was attempted.
 
-**Rejected or failed.** Undoing the promotion. A shutdown would again release the last replica and lose the service
-whenever no process can start, which needs no lock and only one fault.
+**Not undone.** Without the wait, a hung target promotes an unchecked replica. Without the promotion, a shutdown releases the last replica and loses the service
+whenever no process can start, which needs no lock.
 
 **Cost.** None.
 

@@ -36,8 +36,6 @@ const REQUEST_DELAY_MS = 800;
 const FREEZE_HOOK_DELAY_MS = 200;
 /** How long snapshots wait for the `handleFreeze` of an aborted move. Below `BLOCKING_AGE_MS`. */
 const ABORTED_HOOK_TIMEOUT_MS = 3000;
-/** How far that wait may exceed the freeze timeout with a replica, whose checkpoint stalls clients. */
-const FREEZE_HOOK_GRACE_MS = 300;
 
 const EVENT_HANDLER_NAMES: (keyof Service)[] = [
   "handleWebSocketUpgrade",
@@ -226,14 +224,8 @@ export class Source {
     const hold = this.state.holds.acquireHold("handleFreeze");
     // The hook may wait for something that no longer happens after the abort.
     const limitHold = () => {
-      const now = performance.now();
-      const remainingMs = Math.max(0, hold.startTime + this.#freezeTimeoutMs - now);
-      const stallLimitMs = this.state.replicaDirtyParts
-        ? remainingMs + FREEZE_HOOK_GRACE_MS
-        : Infinity;
-      const timeoutMs = Math.min(ABORTED_HOOK_TIMEOUT_MS, stallLimitMs);
-      hold.startTime = now;
-      void setTimeout(timeoutMs, undefined, { ref: false }).then(hold.release);
+      hold.startTime = performance.now();
+      void setTimeout(ABORTED_HOOK_TIMEOUT_MS, undefined, { ref: false }).then(hold.release);
     };
     this.#move.signal.addEventListener("abort", limitHold);
     try {

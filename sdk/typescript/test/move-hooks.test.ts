@@ -110,25 +110,3 @@ test("a handleFreeze that never settles does not block the moves after its abort
   await driver.moveService();
   assert.equal(callCount, 2);
 });
-
-test("a checkpoint does not wait long for an aborted handleFreeze", async () => {
-  let [hasStarted, isOld] = [false, false];
-  const { holder } = await ServiceDriver.start(() => ({
-    ...STATELESS_SERVICE,
-    snapshot: () => `old: ${isOld}`,
-    async handleFreeze() {
-      hasStarted = true;
-      await sleep(2900, undefined, { ref: false });
-      isOld = true;
-    },
-  }));
-  await holder.copyParts(Event.Track, 1);
-  await holder.copyParts(Event.Prepare, 0);
-  await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
-  const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
-  await waitUntil(() => hasStarted);
-  await holder.sendEvent(Event.Resume);
-  await aborted;
-  const { payload } = await holder.requestAnswer(Event.Checkpoint, new Map());
-  assert.match(`${payload}`, /old: false/);
-});
