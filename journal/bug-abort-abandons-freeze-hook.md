@@ -18,5 +18,4 @@ that rely on the cancellation.
 
 **Cost.** An abort inside a Python hook stalls clients until the hook ends, at most 1.3 s by default.
 
-**Test.** `test_abort_lets_handle_freeze_finish_before_handle_abort`, and "a snapshot waits for the handleFreeze of an
-aborted attempt".
+**Test.** `test_abort_lets_handle_freeze_finish_before_handle_abort`, and "a snapshot waits for an aborted handleFreeze".

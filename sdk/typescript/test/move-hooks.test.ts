@@ -52,24 +52,28 @@ test("queued events wait for an asynchronous handleAbort", async () => {
   assert.deepEqual(calls, ["running", "abort", "queued", "later"]);
 });
 
-test("a snapshot waits for the handleFreeze of an aborted attempt", async () => {
-  let [callCount, finishedCount] = [0, 0];
-  const { holder } = await ServiceDriver.start(() => ({
-    ...STATELESS_SERVICE,
-    snapshot: () => `finished ${finishedCount}`,
-    async handleFreeze() {
-      if (++callCount === 1) await sleep(200);
-      finishedCount++;
-    },
-  }));
-  await holder.copyParts(Event.Prepare, 0);
-  const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
-  await waitUntil(() => callCount === 1);
-  await holder.sendEvent(Event.Resume);
-  await aborted;
-  await holder.copyParts(Event.Prepare, 0);
-  assert.match(`${(await holder.requestAnswer(Event.Freeze, new Map())).payload}`, /finished 2/);
-});
+for (const hasReplica of [false, true]) {
+  test(`a snapshot waits for an aborted handleFreeze, hasReplica=${hasReplica}`, async () => {
+    let [callCount, finishedCount] = [0, 0];
+    const { holder } = await ServiceDriver.start(() => ({
+      ...STATELESS_SERVICE,
+      snapshot: () => `finished ${finishedCount}`,
+      async handleFreeze() {
+        if (++callCount === 1) await sleep(800);
+        finishedCount++;
+      },
+    }));
+    if (hasReplica) await holder.copyParts(Event.Track, 1);
+    await holder.copyParts(Event.Prepare, 0);
+    await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
+    const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
+    await waitUntil(() => callCount === 1);
+    await holder.sendEvent(Event.Resume);
+    await aborted;
+    await holder.copyParts(Event.Prepare, 0);
+    assert.match(`${(await holder.requestAnswer(Event.Freeze, new Map())).payload}`, /finished 2/);
+  });
+}
 
 test("an open that waits for its connection does not follow handleFreeze", async () => {
   const calls: string[] = [];
