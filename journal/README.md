@@ -161,448 +161,4 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 
 ## Bugs
 
-- [Requests whose clients had left refused moves](bug-abandoned-requests-refuse-moves.md)
-- [An aborted move left an asynchronous `handle_freeze` half done](bug-abort-abandons-freeze-hook.md)
-- [A gateway that failed at its start sometimes ended with SIGABRT instead of status 1](bug-abort-at-exit.md)
-- [A TypeScript `handleFreeze` that never settled blocked all later moves and replicas](bug-aborted-freeze-hook-leaks-hold.md)
-- [An agent without its data overlooked a live holder](bug-agent-overlooks-holder.md)
-- [An upgrade of the agents made unchanged programs count as replaced](bug-agent-upgrade-changes-digest.md)
-- [`apply` failed on an editor's lock file](bug-apply-dangling-link.md)
-- [`apply` failed on the metadata files of macOS](bug-apply-macos-metadata.md)
-- [`apply` refused a file with over 10,000 merge keys](bug-apply-merge-keys.md)
-- [`apply` made a new revision if the file was named with `..`](bug-apply-parent-path.md)
-- [A failed `--json apply --wait` printed the document of a success](bug-apply-wait-json.md)
-- [A cached ASGI result that is equal in every process refuses moves](bug-asgi-cached-constant-refuses-moves.md)
-- [An ASGI move silently changed a random key in a cached function, or one that a loop had stored in libraries' objects](bug-asgi-cached-random-key-changes.md)
-- [The ASGI adapter calls a cached `*args` or `**kwargs` function without arguments](bug-asgi-cached-varargs-function-is-called.md)
-- [`asgi.call_later` ran its function on copies of the objects](bug-asgi-call-later-runs-on-copy.md)
-- [A cancelled `loop.call_later` of an ASGI endpoint runs again after a move](bug-asgi-cancelled-callback-runs-again.md)
-- [A move restarted ASGI tasks that were cancelled or had ended](bug-asgi-cancelled-tasks-restart.md)
-- [An ASGI response with a relayed `Transfer-Encoding: chunked` header became status 500](bug-asgi-chunked-header.md)
-- [An ASGI move silently changed a constant that came from the clock](bug-asgi-clock-values-differ.md)
-- [An object of an unchanged module table became a copy if a connection's state held it](bug-asgi-connection-state-forks-object.md)
-- [An ASGI move silently reset what an endpoint had changed outside `websocket.state`](bug-asgi-connection-values-are-lost.md)
-- [A connection's value that could have no further effect refused every ASGI move](bug-asgi-dead-values-refuse-moves.md)
-- [An ASGI move lifted a mute whose deadline started as the current time](bug-asgi-deadline-counts-as-timestamp.md)
-- [An ASGI move lost delayed callbacks of built-in methods, and any task beside a `handle_activate` hook](bug-asgi-delayed-work-lost.md)
-- [A move arms an ASGI endpoint's disarmed `asyncio.timeout` again](bug-asgi-disarmed-timeout-restarts.md)
-- [A failing ASGI shutdown after a move ran the endpoints' `finally` blocks](bug-asgi-failed-shutdown-unwinds.md)
-- [A forced ASGI move reverted a variable while its clients stayed connected](bug-asgi-forced-move-hides-lost-variable.md)
-- [An ASGI move lifted a deadline in whole seconds or in milliseconds](bug-asgi-integer-deadline-is-reset.md)
-- [An ASGI move lost late changes of a large table, and counts that were only logged](bug-asgi-large-table-changes-lost.md)
-- [A library's task called an ASGI application outside the holder](bug-asgi-library-task-not-gated.md)
-- [The tasks of an ASGI lifespan ran outside the holder during a slow startup or shutdown](bug-asgi-lifespan-task-outside-holder.md)
-- [An ASGI move lifted an expiry, and forgot a finished task](bug-asgi-live-values-count-as-dead.md)
-- [An ASGI move silently reset local variables that were no plain numbers or strings](bug-asgi-local-objects-are-lost.md)
-- [An ASGI move lost four kinds of local variable without a refusal](bug-asgi-local-variables-lost.md)
-- [A random instance id in a log format, or a random startup delay, refused every ASGI move](bug-asgi-logged-random-value-refuses-moves.md)
-- [A repeated ASGI long poll missed a Redis message of the pause](bug-asgi-long-poll-misses-message.md)
-- [An ASGI move restarted a `for` loop around `receive`, and refused a `receive` in a `while` condition](bug-asgi-loop-position-is-lost.md)
-- [An ASGI move overwrote a constant table that shared objects with a changed list](bug-asgi-merge-overwrites-constant.md)
-- [An ASGI move lost a random constant, cached results, a `SimpleQueue` and a large `bytearray`](bug-asgi-module-state-lost.md)
-- [Seven kinds of ASGI module variable reverted in a move](bug-asgi-module-variables-revert.md)
-- [One deeply nested JSON message made an ASGI service unmovable](bug-asgi-nested-json.md)
-- [An ASGI move lost a delayed task that another task had created](bug-asgi-nested-task-lost.md)
-- [An ASGI loop under `asyncio.shield`, or of back-to-back thread calls, refused every move](bug-asgi-periodic-work-refuses-moves.md)
-- [An ASGI move lost the job of a worker that sent nothing itself](bug-asgi-queue-worker-loses-jobs.md)
-- [An ASGI move replaced a random key, but not the copy that the startup had stored in a library](bug-asgi-random-value-stored-in-library.md)
-- [An ASGI restart that waited for a lifespan task stalled a move for 10 s, and then closed its client](bug-asgi-restart-waits-for-lifespan-task.md)
-- [An ASGI rollout replaced the new revision's lazily loaded file by the old one's](bug-asgi-rollout-keeps-old-configuration.md)
-- [An ASGI rollout gave clients each other's local variables](bug-asgi-rollout-swaps-client-ids.md)
-- [An ASGI move silently reset the attributes and scope entries of an endpoint that only sends](bug-asgi-sender-values-are-lost.md)
-- [An ASGI move turned a module's `object()` in the state into a copy](bug-asgi-sentinel-becomes-copy.md)
-- [An ASGI move skipped the rest of an endpoint's slow start](bug-asgi-slow-start-skipped.md)
-- [A send-only ASGI endpoint made a move drop the variables that its cleanup named](bug-asgi-spectator-resets-variables.md)
-- [An ASGI startup that fed its worker through a bounded queue did not finish](bug-asgi-startup-blocks-on-bounded-queue.md)
-- [An ASGI startup that slept for its own loop's first result did not get it](bug-asgi-startup-misses-first-result.md)
-- [An ASGI move silently kept the target's own random values, cached instances and table entries](bug-asgi-startup-values-differ.md)
-- [A reference to an ASGI application's `state` object became a copy in a move](bug-asgi-state-back-reference.md)
-- [An ASGI move splits an instance that is in both a module's variable and `state`](bug-asgi-state-instance-is-split.md)
-- [The declared state of an ASGI application lost slots, private attributes and deletions](bug-asgi-state-loses-attributes.md)
-- [An ASGI move lifts a deadline that is infinite, a century ahead, or in monotonic milliseconds](bug-asgi-unusual-deadline-is-lifted.md)
-- [An ASGI endpoint that looped on `asyncio.wait` lost the message that it was handling](bug-asgi-wait-loop-loses-message.md)
-- [A loop of `wait_for(to_thread(...))` or `gather(to_thread(...), ...)` refused every ASGI move](bug-asgi-wrapped-thread-loop-refuses-moves.md)
-- [An ASGI writer task lost the messages that it had taken](bug-asgi-writer-task-loses-messages.md)
-- [A background task's change never reached the replica of a service behind the sidecar](bug-background-change-not-checkpointed.md)
-- [A backtick in a regular expression hid a Node import, so the policy deployed a replaced module](bug-backtick-hides-import.md)
-- [The benchmark excused resets that Splice must not cause](bug-benchmark-excuses-resets.md)
-- [A burst of broadcasts with changing recipients reset healthy readers](bug-broadcast-burst-with-changing-recipients.md)
-- [A burst of small broadcasts reset healthy readers](bug-broadcast-burst.md)
-- [A replica's checkpoint fell inside an asynchronous `handle_freeze` or `handle_drain`](bug-checkpoint-splits-hook.md)
-- [Each checkpoint renewed the input quota of a stream behind a slow handler](bug-checkpoints-renew-input-quota.md)
-- [The chunk probe made a truncated response look complete](bug-chunk-probe-completes-response.md)
-- [After SIGTERM, a close ran after `handle_freeze` in Python and TypeScript, and its changes were lost](bug-close-follows-early-freeze-hook.md)
-- [A browser's HTTP/2 request reached the service of another name](bug-coalesced-http2-request.md)
-- [A comment made a data file part of a Node program](bug-comment-makes-data-file-a-program.md)
-- [Refused requests filled the memory and disk of the control nodes](bug-control-log-size.md)
-- [A mere cordon cost the clients of a gateway without control](bug-cordon-ends-redirect.md)
-- [One flipped bit made a control node forget its last acknowledged write](bug-corrupt-log-rollback.md)
-- [Any later crash reverted a survivor of a halted deployment](bug-crash-reverts-survivor.md)
-- [The dashboard omitted the stalls of aborted moves](bug-dashboard-aborted-stalls.md)
-- [The dashboard forgot a dead gateway's connections at an election](bug-dashboard-forgets-resets.md)
-- [The dashboard counted a paused gateway's connections as lost](bug-dashboard-presumed-resets.md)
-- [The dashboard served a revoked key during a restore](bug-dashboard-revoked-key.md)
-- [The datagrams of an asynchronous handler that is 1 MiB behind are dropped](bug-datagrams-behind-slow-handler.md)
-- [A dead target kept a healthy standby out](bug-dead-target-blocks-standby.md)
-- [A name server with delayed control traffic denied a new service](bug-delayed-name-server.md)
-- [A server learned only after 121 s that a client had left an event stream without chunks](bug-departed-event-stream-client.md)
-- [A deposed holder handled another service's request](bug-deposed-holder-unfenced.md)
-- [The name server closed all but 16 concurrent TCP connections](bug-dns-concurrent-tcp-queries.md)
-- [A service name with `--via--` resolved to another service's address](bug-dns-gateway-label-in-service-name.md)
-- [A drain ended if its gateway was stopped for long](bug-drain-ends-at-expiry.md)
-- [An HTTP/3 request that preceded SETTINGS reached another service](bug-early-http3-request.md)
-- [After an early status 200, a lost upload ended with a clean close](bug-early-response-hides-lost-upload.md)
-- [An election during an outage fenced live holders without agents](bug-election-shortened-outage-timeout.md)
-- [A new, empty control cluster reset every client before the restore could run](bug-empty-control-cluster.md)
-- [After a restore, a host with an empty disk ended the wait for revocations](bug-empty-host-admits-revoked-key.md)
-- [An evacuation counted lost services as moved](bug-evacuation-counts-lost-service.md)
-- [A forced evacuation deployed the pending revision](bug-evacuation-deploys-pending.md)
-- [An evacuation dropped the replica of a terminating holder whose target hung](bug-evacuation-drops-last-replica.md)
-- [A replica that was promoted during an evacuation stayed on the evacuated host](bug-evacuation-left-promoted-replica.md)
-- [An evacuation never ended if a replica on the host belonged to a hung holder](bug-evacuation-waited-for-hung-holder.md)
-- [An update, or the move of an unreachable holder, deployed a failed build](bug-failed-build-without-rollout.md)
-- [A move that the service failed or refused in the pause ended the holder](bug-failed-freeze-kills-holder.md)
-- [A replica's failed restore destroyed a holder that was only paused](bug-failed-promotion.md)
-- [A revision that failed after a further update was not remembered as failed](bug-failed-revision-not-latest.md)
-- [A holder was failed over 2 s after its outage had ended](bug-failover-after-outage-has-ended.md)
-- [A failover during a finish skipped the close handlers and `handle_stop`](bug-failover-in-finish-skipped-handlers.md)
-- [A failover reset HTTP requests that were a few seconds old](bug-failover-reset-young-upload.md)
-- [An unused key from a machine with a fast clock escaped a revocation of its name](bug-fast-clock-key.md)
-- [Agents deleted services' files while a new control cluster waited for its restore](bug-files-deleted-before-restore.md)
-- [A finish killed a close handler after 1 s, so `handle_stop` never ran](bug-finish-kills-close-handler.md)
-- [A finishing service had no replica, and lost its output without a quorum](bug-finish-was-not-replicated.md)
-- [After slow handlers, a replicated service withheld its output for four times their duration](bug-finished-handlers-delay-output.md)
-- [A match that finished without control restarted empty if its host then died](bug-finished-match-restarts.md)
-- [One flapping gateway kept the services of a dead host down](bug-flapping-gateway-blocked-takeover.md)
-- [`--force-new-cluster` waited for the lost members after a reboot](bug-forced-cluster-planned-members.md)
-- [SIGTERM stalled a Python or TypeScript service with only synchronous handlers through its copy rounds](bug-forced-drain-stalls-synchronous-service.md)
-- [SIGTERM stalled a service for 5 s if its handlers waited for a timer](bug-forced-drain-withholds-awaited-timers.md)
-- [A forced evacuation dropped a replica that its holder still needed](bug-forced-evacuation-drops-needed-replica.md)
-- [A forced move stalls clients for 5 s if a handler waits for another client's input](bug-forced-move-waits-for-withheld-input.md)
-- [SIGTERM interrupted the first asynchronous handler since a move](bug-forced-pause-interrupts-first-handler.md)
-- [SIGTERM lost the state of a Python or TypeScript holder whose work outlasted the pause](bug-forced-pause-outlasts-freeze-timeout.md)
-- [Idle clients took the descriptors of a `--forward` sidecar's links](bug-forward-descriptor-reserve.md)
-- [`--forward` gave remote clients the trust of loopback](bug-forward-loopback-trust.md)
-- [`--forward` in another address family than control's gives clients the trust of loopback](bug-forward-other-family.md)
-- [A forwarded server's reset overtook its complete response](bug-forward-reset-overtakes-response.md)
-- [A hold that `handle_freeze` took in a forced drain blocked the next checkpoint, in Python and TypeScript](bug-freeze-hook-hold-blocks-checkpoint.md)
-- [Moves less than 30 s apart kept an incomplete request open for good](bug-frequent-moves-kept-incomplete-requests.md)
-- [A full log pipe stopped an agent, a sidecar or an example](bug-full-log-pipe-blocks.md)
-- [A full send buffer dropped the gateway's own response or `close_notify`](bug-full-send-buffer-drops-rejection.md)
-- [A protected move's target slept between the slices of a copy that stalled its clients](bug-gated-copy-sleeps.md)
-- [A close or reset dropped input that the gateway had already read](bug-gateway-dropped-read-input.md)
-- [A gateway that was cut off from control missed a promotion](bug-gateway-misses-promotion.md)
-- [A gateway that was cut off from control lost its clients if it missed a redirect of 2 s](bug-gateway-misses-redirect.md)
-- [A live gateway was expired or replaced while its holder could not answer control](bug-gateway-removed-without-holders-answer.md)
-- [A timer that a goroutine of `HandleActivate` set counted as lost](bug-go-activated-goroutine-timer.md)
-- [A plain Go move silently lost a timer that only the first holder's `HandleActivate` set](bug-go-activated-timer-is-lost.md)
-- [A Go move lost the replies in a channel whose writer waits for a ticker](bug-go-batch-writer-loses-replies.md)
-- [A move of 64 or more Go clients with busy workers lost their requests](bug-go-busy-workers-lose-requests.md)
-- [A Go rate limiter, free list or `ready` channel refused moves, and SIGTERM reset all clients](bug-go-channel-idioms-refuse-moves.md)
-- [A Go move lost what was in a channel between a handler and its goroutine](bug-go-channel-loses-messages.md)
-- [A Go move silently lost a package's channel, a function variable or a timer](bug-go-channels-and-functions-are-lost.md)
-- [Other clients' close handlers withheld Go's `HandleConnectionClose`](bug-go-connection-close-starves.md)
-- [A Go state's pointer into a constant table refused moves, or made the pause search the whole table](bug-go-constant-table-refuses-moves.md)
-- [A Go service lost its last output at a finish, and ended on an error in `HandleAbort`](bug-go-finish-and-abort.md)
-- [A forced Go move stalled for 5 s if a handler waited for another event](bug-go-forced-drain-stalls-waiting-handler.md)
-- [A forced Go move crashed the holder if a handler was writing to a map](bug-go-forced-move-crashes-holder.md)
-- [A forced Go move dropped a timer without a reset, and an expired timer of `HandleActivate` hid a lost one](bug-go-forced-move-drops-timer.md)
-- [A forced Go move interrupted handlers that were about to finish](bug-go-forced-move-interrupts-young-handlers.md)
-- [A forced Go move missed some locked mutexes, and a surviving client saw half of a change](bug-go-forced-move-misses-mutexes.md)
-- [SIGTERM reset an undeclared Go variable, and kept every client connected](bug-go-forced-move-resets-variable-silently.md)
-- [A forced Go move silently carried half of an interrupted handler's change](bug-go-forced-move-splits-critical-section.md)
-- [A Go move lost a departed client's goroutine, or one that began in the drain](bug-go-goroutine-is-lost.md)
-- [A hold hid a Go server's socket feed](bug-go-hold-hides-feed.md)
-- [A Go hub that `HandleActivate` starts cost every client in a move](bug-go-hub-resets-clients.md)
-- [The idle timer of one hung Go connection made a forced move reset all clients](bug-go-hub-timer-resets-all-clients.md)
-- [One client's incomplete requests cost a Go server its state at SIGTERM](bug-go-incomplete-requests-block-moves.md)
-- [A Go service handled the input of clients that it had closed or refused](bug-go-input-after-close.md)
-- [A Go move is refused for an object that `LocalVariables` names, if an interface also refers to it](bug-go-interface-alias-refuses-moves.md)
-- [An idle Go handler's mutex behind an interface resets bystanders in a forced move](bug-go-interface-mutex-resets-bystanders.md)
-- [A Go move silently reset the application's data behind an interface](bug-go-interface-values-are-lost.md)
-- [A large table hid a locked Go mutex, so a connected client saw half of a change](bug-go-large-table-hides-mutex.md)
-- [The search for Go mutexes ends silently on a long path](bug-go-long-list-hides-mutex.md)
-- [A Go move dropped the fields beside an embedded `time.Time`](bug-go-marshaler-drops-fields.md)
-- [A Go move forked a pointer that a value with `MarshalBinary` shared](bug-go-marshaler-forks-shared-pointer.md)
-- [A forced Go move missed a locked mutex behind an interface, and a surviving client saw half of a change](bug-go-mutex-behind-interface.md)
-- [The search for Go mutexes outlasted the pause, so SIGTERM lost the state](bug-go-mutex-search-outlasts-sigterm.md)
-- [An oversized request left a Go handler blocked in `Read`](bug-go-oversized-request-leaks-handler.md)
-- [A Go move lost a player's queued replies, which it took for a shared pool](bug-go-player-queue-counts-as-pool.md)
-- [A Go constant with thousands of pointer keys made every move time out](bug-go-pointer-keys-exceed-freeze-timeout.md)
-- [A Go move turned a pointer to a package's constant or time zone into a pointer to a copy](bug-go-pointer-to-constant-becomes-copy.md)
-- [A move handed the input of a refused or closed QUIC connection to a Go service](bug-go-refused-session-passes-move.md)
-- [A Go long poll lost its message in a move, and later handlers overtook it](bug-go-restartable-wait.md)
-- [A shared pool of buffers counted as a Go connection's unsent replies](bug-go-shared-pool-counts-as-replies.md)
-- [A Go move replaced a time's zone by its offset](bug-go-time-loses-zone.md)
-- [A Go move silently reverted map values, late changes and variables named like caches](bug-go-variables-are-lost.md)
-- [Go's `Write` succeeded for ever after a client's `STOP_SENDING`](bug-go-write-after-stop-sending.md)
-- [One client's download stalled all of a Go server's clients for 5 s in a move](bug-go-write-stalls-activation.md)
-- [A pause of 1 s cut the response of a half-closed client](bug-half-close-cuts-response.md)
-- [A halted rollout left a restarting service down on the broken build](bug-halted-rollout-strands-service.md)
-- [One source's unfinished handshakes closed established HTTP connections](bug-handshake-flood-closes-http.md)
-- [A holder that was cut off from control waited for a replica that control had dropped](bug-holder-misses-replica-drop.md)
-- [A replicated source panicked if it sent from `handle_io` while its release waited for the replica](bug-hook-after-gated-release.md)
-- [A stale gateway gave a new owner's client to the old owner if `Host` differed from the TLS server name](bug-host-header-bypasses-fence.md)
-- [Concurrent HTTP/3 requests for the right service were rejected](bug-http3-heads-rejected.md)
-- [A hung service stalled another service's request for 10 s](bug-hung-service-stalls-pooled-connection.md)
-- [Other services' hung starts cost a terminating holder its state](bug-hung-starts-block-moves.md)
-- [A hung target that got no spare was not retried](bug-hung-target-without-spare.md)
-- [The idle timeout truncated a finished response for a slow reader](bug-idle-timeout-truncates-response.md)
-- [A deletion ignored the condition in its body](bug-ignored-request-body.md)
-- [Incomplete messages of clients kept a service from moving](bug-incomplete-messages-blocked-moves.md)
-- [After a disaster, `splice init` kept the lost control nodes in an unedited `operator.toml`](bug-init-keeps-lost-control-addresses.md)
-- [A repeated `splice init` overwrote an edited `operator.toml`](bug-init-overwrites-operator-file.md)
-- [A holder that reached only control still beat its replica in three cases](bug-isolated-holder-kept-service.md)
-- [Services without agents ignored `--concurrency`](bug-join-ignores-concurrency.md)
-- [Moves of services without agents ignored `max_active_moves` and `max_moves_per_gateway`](bug-joins-ignore-budgets.md)
-- [With `--json`, a malformed command line printed no document](bug-json-usage-error.md)
-- [A control node that had missed a revocation served the revoked key](bug-lagging-node-revoked-key.md)
-- [An inventory above 8 MiB blocked an adoption](bug-large-inventory.md)
-- [A late CA file made an instance trust a retired root again](bug-late-ca-file.md)
-- [The simulator's oracles accepted slow and needless failovers](bug-lax-failover-oracle.md)
-- [A link outage of 40 s reset a partly delivered HTTP request](bug-link-outage-resets-request.md)
-- [The death of a log relay destroyed its service](bug-log-relay-death.md)
-- [A log's rotation lost lines](bug-log-rotation-loses-lines.md)
-- [An accepted removal of a control node destroyed the quorum](bug-member-removal-quorum.md)
-- [A gateway that missed the announcements of a reused address stalled for 15 s more](bug-missed-address-announcement.md)
-- [A timestamp of `performance.now()` or another monotonic clock is wrong after a move](bug-monotonic-timestamps-change.md)
-- [A mount whose path is not UTF-8 kept an agent from starting instances](bug-mount-path-blocks-starts.md)
-- [A move of a finished service dropped the replica that held its last output](bug-move-after-finish-dropped-replica.md)
-- [One host's death around a move destroyed a replicated service](bug-move-drops-replica.md)
-- [Frequent moves deferred the close of a failed, paused stream for good](bug-moves-deferred-close-of-paused-stream.md)
-- [A new service made a cancelled policy round unfinished again](bug-new-service-reopens-cancelled-round.md)
-- [Every client of a Node service ran with the last user's `AsyncLocalStorage` store](bug-node-async-store-leaks.md)
-- [A move of many connections did not compare all captured variables](bug-node-captured-variables-are-skipped.md)
-- [A Node move restarts a module's cleared interval or ended loop](bug-node-cleared-interval-restarts.md)
-- [Close listeners got other events than on the stock frameworks](bug-node-close-events-differ.md)
-- [The TypeScript library handled the input of clients that the service had closed](bug-node-closed-input-is-handled.md)
-- [One faulty Socket.IO client blocked every unforced move](bug-node-closed-session-blocks-moves.md)
-- [A move silently changed several kinds of declared value](bug-node-declared-values-change.md)
-- [The Node adapters dropped a complete request whose client left during a drain](bug-node-drain-drops-complete-request.md)
-- [One slow handler stalled all new requests in a move of a TypeScript service](bug-node-drain-stalls-requests.md)
-- [Timers and `once` listeners that had ended ran again on the target](bug-node-ended-timers-run-again.md)
-- [A Node service that exited after `finishService` lost its output](bug-node-exit-loses-output.md)
-- [A Node adapter loses replies to messages that a TCP FIN directly follows](bug-node-fin-loses-replies.md)
-- [A forced move closed clients whose handlers blocked nothing, and an error in `handleAbort` ended the holder](bug-node-forced-move-interrupts-young-handlers.md)
-- [SIGTERM lost messages of a declared subscription](bug-node-forced-move-loses-messages.md)
-- [A forced move rolled shared state back for clients that stayed connected](bug-node-forced-move-rolls-back-shared-state.md)
-- [A forced Node move kept its clients although it had not scanned all variables](bug-node-forced-move-skips-unscanned-variables.md)
-- [A TypeScript handler that awaited its own stream's `handleWritable` hung for good](bug-node-handler-awaits-writable.md)
-- [A change of `socket.handshake` during a move rolled back](bug-node-handshake-rolls-back.md)
-- [A harmless `then` on a long-lived promise refuses a Node service's moves](bug-node-harmless-promise-refuses-moves.md)
-- [A move reverted functions, promises, signals, references and properties on Socket.IO's objects](bug-node-hidden-state-reverts.md)
-- [Several parts of `node:http` and `ws` differed from the stock server](bug-node-http-differs-from-stock.md)
-- [A Node move loses the first change of a large table that follows its scan](bug-node-late-table-change-is-lost.md)
-- [A move closed the clients whose connection listener awaited a module's `sleep`](bug-node-listener-awaits-module-timer.md)
-- [A timeout from a chained game loop was lost in a move](bug-node-loop-timeout-is-lost.md)
-- [The ws adapter discarded a message that crossed the server's Close frame](bug-node-message-crosses-close-frame.md)
-- [A Node move stopped a loop that starts after a module's delay](bug-node-module-delay-never-resolves.md)
-- [A module's fired timeout changed the moved state again](bug-node-module-timeout-repeats-its-effect.md)
-- [A module's fired timeout repeats its changes outside `state` after a move](bug-node-module-timeout-repeats-other-changes.md)
-- [A module's timeout that filled a local variable through a call did not run on the target](bug-node-module-timeout-skips-local-variable.md)
-- [An unforced move ignored the cause that `findMoveBlocker` returned](bug-node-move-ignores-blocker.md)
-- [A Node adapter's move made a frozen object writable](bug-node-move-unfreezes-objects.md)
-- [A move removed the password check of a Socket.IO namespace](bug-node-namespace-loses-middleware.md)
-- [A listener of `new_namespace` reset the restored state](bug-node-new-namespace-resets-state.md)
-- [One request with a UTF-8 header or path ended a Node service](bug-node-non-ascii-header-ends-service.md)
-- [A move lost a promise that a listener had not returned, once it was 5 s old](bug-node-old-promise-is-lost.md)
-- [A Node move resets the contents of built-in objects](bug-node-opaque-objects-are-reset.md)
-- [The checks of a Node move exceeded the freeze timeout with 8,000 connections](bug-node-pause-with-many-connections.md)
-- [One message with the key `__proto__` made a Node service unmovable](bug-node-proto-key-blocks-moves.md)
-- [A Node move replaces a module's random value](bug-node-random-constant-changes.md)
-- [A move let the input of a closed QUIC connection reach a TypeScript service](bug-node-refused-session-moves.md)
-- [A removed channel returned after a move](bug-node-removed-channel-returns.md)
-- [A module's repeated timeout stopped a game loop on `timers`](bug-node-repeated-timeout-clears-moved-timer.md)
-- [The undo of a module's repeated timeout also undid the writes of `handleActivate`](bug-node-repeated-timeout-undoes-activation.md)
-- [A move returned a connection to its login listener or login loop](bug-node-replaced-listener-reverts.md)
-- [Changes to Fastify's request and to private fields of a request's objects were lost](bug-node-request-state-is-lost.md)
-- [A Node response hung after its first `drain`](bug-node-response-hangs-after-drain.md)
-- [A restartable wait outlived its request, and let later handlers overtake it](bug-node-restartable-wait-races.md)
-- [A Node move crashed a target whose startup fills an object of `state` and then freezes it](bug-node-restored-freeze-crashes-target.md)
-- [A rollout removed the permission check of connected Socket.IO clients](bug-node-rollout-drops-packet-middleware.md)
-- [A Node move restarts a module's second `sleep` in full](bug-node-second-sleep-restarts.md)
-- [A standby handled every message since its start again](bug-node-standby-replays-messages.md)
-- [A reference to `state` becomes a copy in a Node move without `parts`](bug-node-state-reference-forks.md)
-- [An adapter stopped without waiting for its listeners](bug-node-stop-does-not-await-listeners.md)
-- [A TypeScript service could not learn of `STOP_SENDING`](bug-node-stop-sending-is-not-reported.md)
-- [Bytes vanished from the middle of a `createWebSocketStream`](bug-node-stream-drops-buffered-input.md)
-- [A target's module took jobs from a Redis queue before the move was refused](bug-node-target-takes-queue-jobs.md)
-- [The TypeScript test kit passed a `markDirty` that precedes an await and the change](bug-node-test-kit-misses-early-mark.md)
-- [`ServiceTester.startProgram` passed a program with an empty snapshot](bug-node-test-kit-skips-comparison.md)
-- [A module's repeated timeout wipes a typed array in `state`](bug-node-timeout-undo-misses-buffers.md)
-- [The target gave timers the deadlines of other timers](bug-node-timers-are-mismatched.md)
-- [After a move, the buffer of a typed array held the whole snapshot](bug-node-typed-array-exposes-snapshot.md)
-- [A changed variable was lost if the sample missed it](bug-node-variables-are-sampled.md)
-- [A withheld Redis consumer blocked the connection listeners that shared its client](bug-node-withheld-consumer-blocks-shared-client.md)
-- [A long poll that had taken its message lost it in a move](bug-node-woken-long-poll-loses-message.md)
-- [A move lost the answers of DNS queries, compressions and promises from a loop's body](bug-node-work-is-not-awaited.md)
-- [An instance dropped a root that it had taken from its file](bug-old-announcement-removes-root.md)
-- [A disk from when a control node was the only member accepted writes before the others called](bug-old-disk-accepts-writes.md)
-- [A disk from before the cluster grew started a second control cluster](bug-old-disk-fork.md)
-- [Another protocol with the identifier `h3` lost streams](bug-other-protocol-under-h3.md)
-- [A slow handler or hold stalled a replicated service repeatedly, or for good](bug-overdue-checkpoint-stalled-service.md)
-- [Timers that expired during a failover or a pause fired in the order of their keys](bug-overdue-timers-reordered.md)
-- [`--close-over` reset a forwarded request after 0.1 s](bug-paced-drain-resets-forwarded-request.md)
-- [The gateway discarded a closed client's input while its service had paused the stream](bug-paused-input-timed-out.md)
-- [A leader that paused repeatedly never replaced a dead host](bug-pausing-leader-blocked-takeover.md)
-- [The reshuffle policy deployed an overwritten module without a canary](bug-policy-deploys-replaced-module.md)
-- [A policy that readdresses never changes a replica's address](bug-policy-keeps-replica-address.md)
-- [A policy move that waits for the replica's lock fails an evacuation and delays a terminating holder](bug-policy-move-blocks-evacuation.md)
-- [The reshuffle policy moved services onto a host that was about to power off](bug-policy-moves-onto-stopped-host.md)
-- [The policy discarded a replica that it could not replace](bug-policy-releases-irreplaceable-replica.md)
-- [A new service kept its address for almost two intervals of the policy](bug-policy-skips-new-services.md)
-- [The reshuffle policy silently left addresses unchanged](bug-policy-stops-silently.md)
-- [Under the policy, an address could last almost two intervals](bug-policy-two-intervals.md)
-- [A promoted replica never reported the finish that it continued](bug-promoted-replica-never-reported-finish.md)
-- [A forwarded nginx no longer trusted the PROXY header](bug-proxy-header-source.md)
-- [An aborted step of a move continued in Python if a hook suppressed its cancellation](bug-python-aborted-step-continues.md)
-- [A Python long poll that other code had answered still took a message](bug-python-answered-long-poll.md)
-- [Python handled input of a stream or connection that the service had closed](bug-python-closed-stream-input.md)
-- [A Python service that exited right after `finish_service` lost its output](bug-python-exit-after-finish.md)
-- [SIGTERM stalled a Python service's clients for 5 s, and then closed some](bug-python-forced-drain-stalls-waiting-handlers.md)
-- [SIGTERM and `--force` interrupted Python handlers that blocked nothing](bug-python-forced-move-interrupts-young-work.md)
-- [A forced move could take a Python snapshot inside `context.call`](bug-python-forced-snapshot-splits-call.md)
-- [An error in `handle_abort` ended a Python service](bug-python-handle-abort-error.md)
-- [A Python handler that awaited its own stream's `handle_writable` hung for good](bug-python-handler-awaits-writable.md)
-- [After `wait_restartable`, a stream's later Python handlers overtook its request handler](bug-python-handlers-overlap-after-wait.md)
-- [A Python service could not learn that a QUIC client had stopped reading](bug-python-is-not-told-of-stop-sending.md)
-- [Python's test kit passed a handler that marked a part before an await and changed it afterwards](bug-python-kit-misses-early-mark-dirty.md)
-- [The shared Redis subscriber never noticed a silently dead connection](bug-python-redis-ping-bypassed.md)
-- [Two readers of one Redis channel swapped their backlogs in a move](bug-python-redis-readers-swap-backlogs.md)
-- [A forced move handed the streams of a refused WebTransport session to a Python service](bug-python-refused-session-passes-forced-move.md)
-- [A standby's Redis subscription overflowed while it waited, and was dead after the move](bug-python-standby-subscription-overflows.md)
-- [Frequent new Redis subscriptions aborted every move, so that SIGTERM lost the state](bug-python-subscription-changes-defeat-moves.md)
-- [A Redis message that `wait_for` returned could be lost in a move](bug-python-subscription-wait-for.md)
-- [An error in a `TaskGroup` left a Python request without an answer](bug-python-task-group-error.md)
-- [A quarantine of the only remaining host delayed a takeover by up to 10 minutes](bug-quarantine-blocked-takeover.md)
-- [Queued broadcasts lengthen a move's pause](bug-queued-broadcasts-lengthen-pause.md)
-- [Queued events ran before an asynchronous `handle_abort` had undone `handle_freeze`](bug-queued-events-overtake-abort-hook.md)
-- [A queued rollout took a service back from a newer revision](bug-queued-rollout-reverts.md)
-- [A busy QUIC client that silently waits for credit for a larger message never gets it](bug-quic-busy-client-withheld-credit.md)
-- [A QUIC close code was not sent while the congestion window was full](bug-quic-close-code-lost.md)
-- [Datagrams starved the streams of a congested QUIC connection](bug-quic-datagrams-starved-streams.md)
-- [A QUIC download starved another stream of its connection](bug-quic-download-starved-stream.md)
-- [`finish_connection` discarded an acknowledged upload behind a clean close](bug-quic-finish-discarded-upload.md)
-- [`finish_connection` dropped the reset of a stream](bug-quic-finish-dropped-reset.md)
-- [A QUIC client's fragments behind gaps escape the gateway's memory budget](bug-quic-fragments-escape-budget.md)
-- [About 16 full, paused QUIC streams block their connection's other streams](bug-quic-many-paused-streams.md)
-- [A paused QUIC stream blocked the other streams of its connection](bug-quic-paused-stream-blocked-connection.md)
-- [Backpressure on a QUIC stream failed its connection](bug-quic-paused-stream-too-many-gaps.md)
-- [A QUIC stream keeps the capacity of its reassembly index outside the gateway's memory budget](bug-quic-reassembly-capacity.md)
-- [A failed path validation left a stale loss timer, and all of quinn's assertions were off to hide it](bug-quic-stale-loss-timer.md)
-- [A gateway's pause closed a QUIC connection with `backlog_overflow`](bug-quic-stream-burst-overflow.md)
-- [A QUIC client with 225 to 255 open streams could never open another](bug-quic-stream-limit-never-reopened.md)
-- [A QUIC client that acknowledged nothing grew a gateway without bound](bug-quic-unacknowledged-control-frames.md)
-- [A QUIC client that waited for credit for a whole message hung](bug-quic-withheld-credit.md)
-- [A viewer could read an environment value that an error of `snapshot` or `restore` quoted](bug-reason-shows-environment.md)
-- [Rebalancing discarded a replica while no process could start](bug-rebalancing-releases-replica.md)
-- [After a gateway's crash, a redirecting source kept a lock that the service's next instance needed.](bug-redirect-blocks-next-instance.md)
-- [A source stopped redirecting while a gateway without control still had clients](bug-redirect-ends-early.md)
-- [After a gateway's crash, a service without agents lost its state at SIGTERM.](bug-redirect-leaves-no-standby.md)
-- [After a gateway's crash, an evacuated host could not be removed without force.](bug-redirect-prevents-host-removal.md)
-- [After a gateway's crash, redirecting sources delayed the signals of a host's shutdown.](bug-redirects-delay-shutdown.md)
-- [SIGHUP installed an expired certificate](bug-reload-installs-expired-certificate.md)
-- [The removal of a control node missed a key that it had got by a reload](bug-reloaded-control-key.md)
-- [`host remove` freed a shared address that stayed on the removed host](bug-removed-host-keeps-address.md)
-- [A repeated join lost the launch that it had committed](bug-repeated-join.md)
-- [A repeated revocation or change of members acted again despite its idempotency key](bug-repeated-revocation.md)
-- [Revoking a gateway's replaced key ended the gateway](bug-replaced-gateway-key.md)
-- [With a replica, SIGTERM closed the streams of young Python and TypeScript handlers](bug-replica-defeats-forced-drain.md)
-- [Control chose between holder and replica without asking whom the gateways reach](bug-replica-query-ignored-gateways.md)
-- [A replica was reported in sync although its program had failed to restore the state](bug-replica-ran-failed-program.md)
-- [`service restart` discarded a replica that was in sync](bug-restart-discards-replica.md)
-- [`service restart` during a granted move discarded a replica in sync](bug-restart-in-move-discards-replica.md)
-- [`service restart` of a replicated service deployed no replaced program, and hid a failed deployment](bug-restart-keeps-replaced-program.md)
-- [A restart runs a failed program that has overwritten the old one](bug-restart-runs-failed-program.md)
-- [A restarted gateway encrypted tickets with an almost expired key](bug-restarted-gateway-uses-expiring-ticket-key.md)
-- [After a restore without the holder's agent, the next move deployed the backup's revision](bug-restore-assumes-revision.md)
-- [A restore could not adopt a holder whose host had changed its pool](bug-restore-changed-pool.md)
-- [A restore discarded the replica of a holder that had died with the control majority](bug-restore-discards-replica.md)
-- [A restore dropped the cordons and drains of nodes that had already registered](bug-restore-drops-cordon.md)
-- [A restore dropped a reshuffle policy that named a deleted service](bug-restore-drops-policy.md)
-- [A restore made waiting standbys exit](bug-restore-ends-standbys.md)
-- [A forced restore during an adoption succeeded without reading its file](bug-restore-ignores-file.md)
-- [After `--force-new-cluster`, a canary that died in the outage restarted on its bad revision for good](bug-restore-keeps-dead-canary.md)
-- [A repeated restore lowered the map version, and never finished](bug-restore-lowers-version.md)
-- [A restore deleted the services of a gateway group that was newer than the backup](bug-restore-new-group.md)
-- [A restore turned a newer host's service into an external one, and its agent then killed it](bug-restore-new-host.md)
-- [A restore ended the drain of an expired gateway, and reverted the policy's halt](bug-restore-omits-safeguards.md)
-- [After a restore, gateways no longer forwarded the packets of established QUIC connections](bug-restore-quic-forwarding.md)
-- [A restore started the revision before the backup's running one](bug-restore-reopens-trial.md)
-- [A restore repeated a finished drain, and closed every client of that gateway](bug-restore-repeats-drain.md)
-- [A restored service waited for a gateway that had been replaced long before](bug-restore-replaced-gateway.md)
-- [A restore undid revocations that the same cluster had acknowledged](bug-restore-revives-credentials.md)
-- [A key that was revoked after the backup worked until an agent had answered the restore](bug-restore-revoked-key.md)
-- [A restore into a new cluster gave a newer service's clients to a deleted one](bug-restore-shadows-service.md)
-- [A restore fenced a live holder whose host was cut off from control](bug-restore-silent-holder.md)
-- [A forced restore skipped two services that had swapped URLs](bug-restore-swapped-urls.md)
-- [A disaster restore waits for `--force` if the host of a newer service is dead](bug-restore-waits-for-dead-host.md)
-- [`restore` failed if an external service had no instance](bug-restore-waits-for-external.md)
-- [The end of a partition fenced a live holder whose standby returned first](bug-returning-standby-fenced-holder.md)
-- [A revocation by name missed an unused key from the same second](bug-revocation-issue-time.md)
-- [A revoked key worked if no node answered a disaster restore in 15 s](bug-revoked-key-without-nodes.md)
-- [After a rotation of the authority, a control node's restart counted as a reboot](bug-rotation-loses-mark.md)
-- [A rotation of the authority made a revoked, unused key valid again](bug-rotation-revives-key.md)
-- [A rotation of the authority by the manual stranded a holder that was cut off or paused](bug-rotation-strands-silent-holder.md)
-- [A second kill of the holder within 60 s discarded a replica in sync](bug-second-kill-discarded-replica.md)
-- [A second restore made a replaced revision pending](bug-second-restore-revision.md)
-- [A Rust service that sent between its snapshot and its release ended, with all its state](bug-send-in-pause-ends-holder.md)
-- [A shutdown abandoned a target that would have been ready in time](bug-shutdown-abandons-slow-target.md)
-- [`agent --stop-instances` exited with 0 after the loss of a hung holder](bug-shutdown-hides-hung-holder.md)
-- [`agent --stop-instances` exited with 0 after a replicated service had lost both instances](bug-shutdown-hides-loss-of-replicated-service.md)
-- [A gateway gave up acknowledged input at `shutdown_ms`](bug-shutdown-hides-lost-input.md)
-- [`agent --stop-instances` exited with 0 after it had lost services](bug-shutdown-hides-lost-service.md)
-- [The exit status of a shutdown misjudged a holder that had lost contact with its replica](bug-shutdown-misjudges-lost-replica.md)
-- [`agent --stop-instances` left behind an instance that survived its one signal](bug-shutdown-misses-late-holder.md)
-- [`agent --stop-instances` exits with 0 if a holder dies before it gets SIGTERM](bug-shutdown-misses-loss-before-signal.md)
-- [A shutdown lost the services that waited for a move budget](bug-shutdown-outlasts-budget.md)
-- [A shutdown lost most services whose starts competed for a core or a disk](bug-shutdown-overloads-target-host.md)
-- [A shutdown promoted a replica on a faulty host, although the holder could have moved](bug-shutdown-promotes-faulty-replica.md)
-- [A shutdown promotes a replica whose restore fails, if the target waits for that replica's lock](bug-shutdown-promotes-replica-for-lock.md)
-- [A host was quarantined because its shutdown had ended a starting target](bug-shutdown-quarantines-host.md)
-- [A shutdown lost a replicated service that `kill -9` would have kept](bug-shutdown-releases-last-replica.md)
-- [SIGTERM reset a pooled request that the gateway had just passed on](bug-shutdown-resets-pooled-request.md)
-- [`agent --stop-instances` destroyed services whose wrapper catches SIGTERM](bug-shutdown-signals-wrapper.md)
-- [One hung start made a shutdown lose a service](bug-shutdown-waits-for-hung-target.md)
-- [A second SIGKILL of the process behind a sidecar discarded its replica](bug-sidecar-hides-kill-of-child.md)
-- [After a move, a library did not know a QUIC stream's connection](bug-sidecar-moved-stream-has-no-connection.md)
-- [A shutdown or evacuation waited behind a rollout](bug-sigterm-behind-rollout.md)
-- [A veto or a slow restore made SIGTERM destroy a service](bug-sigterm-move-never-forced.md)
-- [Requests to a paused holder got 502 after a minute, not 504 after 10 s](bug-silent-holder-gives-no-504.md)
-- [A live holder without an agent was fenced for a target that was silent too](bug-silent-target-counted-as-replacement.md)
-- [Hosts that shut down together moved their services onto each other](bug-simultaneous-shutdowns.md)
-- [Holders that got SIGTERM together overloaded their target host, and all were lost](bug-simultaneous-signals-overload-target.md)
-- [A precautionary spare target lost a service in a shutdown without a fault](bug-spare-target-loses-healthy-service.md)
-- [A service found outdated files after a failover or takeover](bug-stale-files-return.md)
-- [A standby that returned just after an election fenced its live holder](bug-standby-after-election-fenced-holder.md)
-- [Status 421 broke an HTTP/2 session with a reduced header table](bug-status-421-table-size.md)
-- [An instance that had lost control never learned a new address or root](bug-stranded-instances.md)
-- [A waiting standby missed new control nodes and a new authority](bug-stranded-standby.md)
-- [A burst of short QUIC streams behind slow handlers closed a healthy connection](bug-stream-burst-closes-connection.md)
-- [A plain move ran `handle_open` after `handle_freeze`, and lost its changes](bug-stream-open-follows-freeze-hook.md)
-- [After an aborted forced move, Python ran `handle_open` before `handle_connection_open`](bug-stream-opens-before-withheld-connection.md)
-- [Most of the gateway's suspected resets and memory growth showed no broken promise](bug-suspected-gateway-resets-and-growth.md)
-- [Four suspected losses and hangs did not reproduce, or are stated limits](bug-suspected-losses.md)
-- [Three observations about operators' commands showed no broken promise](bug-suspected-operator-leads.md)
-- [TCP clients with ordinary traffic stayed stalled after their holder's pause](bug-tcp-stall-after-pause.md)
-- [An update of labels took a match out of its template](bug-template-label-removed.md)
-- [A template literal hid a Node import, so the policy deployed a replaced module](bug-template-literal-hides-import.md)
-- [A template gave a match another service's port](bug-template-port-in-use.md)
-- [An exit at the termination timeout counted as a crash, and discarded the replica](bug-termination-counts-as-crash.md)
-- [Three test kits passed an ignored removal of a part, and Go's passed a `MarkDirty` before an `Await`](bug-test-kits-miss-part-bugs.md)
-- [A replica took two short outages for one long silence, and deposed a healthy holder](bug-two-outages-counted-as-one-silence.md)
-- [A plain move ran a TypeScript `handleClose` after `handleFreeze`, and lost its changes](bug-typescript-close-follows-freeze-hook.md)
-- [`rollout undo` skipped a program that an evacuation or a restart had deployed](bug-undo-after-evacuation.md)
-- [After a restore, `rollout undo` reverted an older deployment of another service](bug-undo-after-restore.md)
-- [After one move during a rollout, `rollout undo` left the rollout running](bug-undo-after-single-move.md)
-- [An undo succeeded while the undone revision went everywhere](bug-undo-misses-queued-services.md)
-- [An undo reverted an older deployment of another service](bug-undo-reverts-older-deployment.md)
-- [Two unreachable holders without agents were never moved](bug-unreachable-external-holders-never-moved.md)
-- [Without a replica, a target that dies at its activation loses the state](bug-unreplicated-target-death.md)
-- [An update during the first start was reported as running, and was not](bug-update-during-first-start.md)
-- [A successor with a slightly too low descriptor limit dropped idle HTTP connections](bug-upgrade-descriptor-limit.md)
-- [An upgraded gateway forgot the ticket keys of an earlier control leader](bug-upgrade-loses-ticket-keys.md)
-- [One client's waiting requests made a service unmovable, so that SIGTERM destroyed its state](bug-waiting-requests-exceed-snapshot.md)
-- [Chromium reported some clean WebTransport closes as errors](bug-webtransport-clean-close-failed.md)
-- [A timer that a forced move withheld fired after its cancellation, in Python and TypeScript](bug-withheld-timer-fires-after-cancellation.md)
-- [The `ws` adapter lost the last text reply before a client's Close frame](bug-ws-reply-before-close-is-lost.md)
+[bugs/](bugs/README.md) has one entry for each fixed bug, with its cause and its test.

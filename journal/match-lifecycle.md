@@ -19,7 +19,7 @@ These were compared by reasoning, and only the last was built.
 The record goes to two places. A file beside the launch file is written before the first close leaves the
 process, and the agent reports it before the exit. A report to control covers the loss of the host, and
 instances without an agent. The deletion then needs no message of its own: it replaces the takeover that
-the holder's exit or loss would have caused. The [gateways report it too](bug-finished-match-restarts.md), which covers
+the holder's exit or loss would have caused. The [gateways report it too](bugs/finished-match-restarts.md), which covers
 the loss of the host before control has the report.
 
 A finish aborts a move instead of travelling in its checkpoint. Starting a process only to close clients

@@ -51,7 +51,7 @@ that fills the buffer with over 100 kB of tiny writes still has one dropped.
 Enlarging a blocked socket's buffer by 48 KiB and setting its window limit to the minimum, after 64 to 98 kB of unread
 input, did not help: with writes of 33 or 100 bytes, two or three of three sockets still had a drop.
 
-[Letting the buffer follow its queue](bug-tcp-stall-after-pause.md) removes most of those drops.
+[Letting the buffer follow its queue](bugs/tcp-stall-after-pause.md) removes most of those drops.
 
 ## What remained in 0.2.0
 

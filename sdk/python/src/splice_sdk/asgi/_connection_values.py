@@ -1,7 +1,7 @@
 """The values of a connection outside its state, which a restart must reproduce.
 
 They are in its framework's object, its scope, its context variables, and the objects that only its
-endpoint refers to. See journal/bug-asgi-connection-values-are-lost.md.
+endpoint refers to. See journal/bugs/asgi-connection-values-are-lost.md.
 """
 
 import datetime

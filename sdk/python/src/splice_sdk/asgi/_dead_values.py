@@ -1,6 +1,6 @@
 """Finds the changed values of a connection whose reset cannot alter what its endpoint does.
 
-See journal/bug-asgi-dead-values-refuse-moves.md.
+See journal/bugs/asgi-dead-values-refuse-moves.md.
 """
 
 import ast

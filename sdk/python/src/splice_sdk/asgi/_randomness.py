@@ -1,7 +1,7 @@
 """Follows the random values that the application's startup generates, through its source code.
 
 Module variables and attributes are matched by name alone.
-See journal/bug-asgi-startup-values-differ.md.
+See journal/bugs/asgi-startup-values-differ.md.
 """
 
 import ast
