@@ -80,6 +80,12 @@ impl LeaderRequest {
         {
             **command = command.clone().restrict_to_version(version)?;
         }
+        if let Self::RecordHeartbeats(heartbeats) = &mut self {
+            heartbeats.retain(|heartbeat| version.has_variants(heartbeat));
+        }
+        if !version.has_variants(&self) {
+            return Err(version.build_upgrade_error());
+        }
         Ok(match self {
             Self::ChangeMember { actor, name, address, .. } if version < FormatVersion::V4 => {
                 match address {

@@ -33,7 +33,8 @@ pub(crate) const PROBE_PATH: &str = "/raft/probe";
 pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
 
 /// HTTP/2 between two control nodes, by the highest format version that both read.
-const PEER_PROTOCOLS: [(&[u8], FormatVersion); 3] = [
+const PEER_PROTOCOLS: [(&[u8], FormatVersion); 4] = [
+    (b"splice-control/5", FormatVersion::V5),
     (b"splice-control/4", FormatVersion::V4),
     (b"splice-control/3", FormatVersion::V3),
     (b"splice-control/2", FormatVersion::V2),

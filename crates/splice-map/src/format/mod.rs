@@ -5,12 +5,13 @@
 //!
 //! | change | rule |
 //! |---|---|
-//! | A field | Encode it with [`Since4`]. Its default is its value in a map from an earlier version. |
+//! | A field | Encode it with [`Since5`]. Its default is its value in a map from an earlier version. |
 //! | A variant | Append it. [`Command::restrict_to_version`] keeps it out of an earlier log. |
-//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_4`. |
+//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_5`. |
 
 mod documents;
 mod restriction;
+mod variants;
 
 use std::{cell::Cell, marker::PhantomData};
 
@@ -34,14 +35,16 @@ pub enum FormatVersion {
     V2 = 2,
     /// Release 0.3.0.
     V3 = 3,
+    /// Release 0.4.0.
     V4 = 4,
+    V5 = 5,
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     pub fn from_number(number: u8) -> Option<Self> {
-        [Self::V1, Self::V2, Self::V3, Self::V4]
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5]
             .into_iter()
             .find(|version| *version as u8 == number)
     }
@@ -82,6 +85,8 @@ pub type Since2<Encoding = Same> = Since<2, Encoding>;
 pub type Since3<Encoding = Same> = Since<3, Encoding>;
 /// Encodes a field that versions 1 to 3 lack: `#[serde(with = "As::<Since4>")]`.
 pub type Since4<Encoding = Same> = Since<4, Encoding>;
+/// Encodes a field that versions 1 to 4 lack: `#[serde(with = "As::<Since5>")]`.
+pub type Since5<Encoding = Same> = Since<5, Encoding>;
 
 /// Encodes a field with `Encoding` from `VERSION` on, and omits it before.
 pub struct Since<const VERSION: u8, Encoding>(PhantomData<Encoding>);

@@ -1,9 +1,10 @@
-//! Keeps what version 2 or 3 lacks out of a log in that version. No leader writes version 1.
+//! Keeps what version 2, 3 or 4 lacks out of a log in that version. No leader writes version 1.
 
 use serde::Serialize;
+use serde_with::ser::SerializeAsWrap;
 use splice_api::{ApiError, ErrorCode, InstanceReport};
 
-use super::FormatVersion;
+use super::{FormatVersion, Stored};
 use crate::{Command, Decision, snapshot::read_version_number};
 
 impl Command {
@@ -14,21 +15,30 @@ impl Command {
             return Ok(self);
         }
         let is_supported = match &mut self {
-            Self::Schedule(decision) => has_decision(version, decision),
+            Self::Schedule(decision) if version < FormatVersion::V4 => {
+                has_decision(version, decision)
+            }
+            Self::Schedule(decision) => version.has_variants(decision),
             Self::AgentReports { reports, .. } => {
-                reports.retain(|report| has_variant(version, report, [6, 6]));
+                reports.retain(|report| {
+                    has_variant(version, &SerializeAsWrap::<_, Stored>::new(report), [6, 6])
+                });
                 true
             }
             Self::InstanceReports { reports, .. } => {
-                reports.retain(|report| has_variant(version, report, [12, 18]));
-                for report in reports {
+                reports.retain(|report| {
+                    has_variant(version, &SerializeAsWrap::<_, Stored>::new(report), [12, 18])
+                });
+                for report in reports.iter_mut().filter(|_| version < FormatVersion::V4) {
                     if let InstanceReport::Aborted { is_service_fault, stall_us, .. } = report {
                         (*is_service_fault, *stall_us) = (false, None);
                     }
                 }
                 true
             }
-            Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => true,
+            Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => {
+                version.has_variants(&self)
+            }
             Self::Restore { backup } => {
                 !read_version_number(backup).is_ok_and(|found| found > version as u8)
             }
@@ -38,13 +48,18 @@ impl Command {
                 has_variant(version, &self, [31, 32]) && decoded.is_ok_and(|it| it == self)
             }
         };
-        is_supported.then_some(self).ok_or_else(|| {
-            let message = format!(
-                "the request needs a format version above {}: upgrade every control node first",
-                version as u8
-            );
-            ApiError::new(ErrorCode::Refused, message)
-        })
+        is_supported.then_some(self).ok_or_else(|| version.build_upgrade_error())
+    }
+}
+
+impl FormatVersion {
+    /// Returns the refusal of a request that this version cannot carry.
+    pub fn build_upgrade_error(self) -> ApiError {
+        let message = format!(
+            "the request needs a format version above {}: upgrade every control node first",
+            self as u8
+        );
+        ApiError::new(ErrorCode::Refused, message)
     }
 }
 
@@ -61,6 +76,9 @@ fn has_decision(version: FormatVersion, decision: &Decision) -> bool {
 
 /// `variant_counts` are the numbers of variants that the enum has in versions 2 and 3.
 fn has_variant(version: FormatVersion, value: &impl Serialize, variant_counts: [u8; 2]) -> bool {
+    if version >= FormatVersion::V4 {
+        return version.has_variants(value);
+    }
     let variant_count = variant_counts[usize::from(version >= FormatVersion::V3)];
     FormatVersion::CURRENT.encode_value(value)[0] < variant_count
 }

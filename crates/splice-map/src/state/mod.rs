@@ -144,9 +144,14 @@ impl Cluster {
     }
 
     /// Returns whether no node of release 0.3.0 applies, or has applied, the same proposals.
-    #[allow(dead_code)]
     pub fn is_version_4(&self) -> bool {
         self.format_version >= FormatVersion::V4
+    }
+
+    /// Returns whether no node of release 0.4.0 applies, or has applied, the same proposals.
+    #[allow(dead_code)]
+    pub fn is_version_5(&self) -> bool {
+        self.format_version >= FormatVersion::V5
     }
 
     /// Returns whether the cluster has been created, and has recorded nothing but keys since.

@@ -21,27 +21,30 @@ macro_rules! define_layouts {
         const _: () = {
             type Document = $document;
 
-            #[derive(serde::Serialize, serde::Deserialize)]
-            #[serde(remote = "Document")]
-            $(#[$attribute])*
-            $keyword Layout $body
+            // The layout shadows the type's name, by which `variants.rs` identifies an enum.
+            const _: () = {
+                #[derive(serde::Serialize, serde::Deserialize)]
+                #[serde(remote = "Document")]
+                $(#[$attribute])*
+                $keyword $document $body
 
-            impl serde_with::SerializeAs<Document> for Stored {
-                fn serialize_as<S: serde::Serializer>(
-                    document: &Document,
-                    serializer: S,
-                ) -> Result<S::Ok, S::Error> {
-                    Layout::serialize(document, serializer)
+                impl serde_with::SerializeAs<Document> for Stored {
+                    fn serialize_as<S: serde::Serializer>(
+                        document: &Document,
+                        serializer: S,
+                    ) -> Result<S::Ok, S::Error> {
+                        $document::serialize(document, serializer)
+                    }
                 }
-            }
 
-            impl<'de> serde_with::DeserializeAs<'de, Document> for Stored {
-                fn deserialize_as<D: serde::Deserializer<'de>>(
-                    deserializer: D,
-                ) -> Result<Document, D::Error> {
-                    Layout::deserialize(deserializer)
+                impl<'de> serde_with::DeserializeAs<'de, Document> for Stored {
+                    fn deserialize_as<D: serde::Deserializer<'de>>(
+                        deserializer: D,
+                    ) -> Result<Document, D::Error> {
+                        $document::deserialize(deserializer)
+                    }
                 }
-            }
+            };
         };
     )*};
 }
