@@ -230,7 +230,7 @@ BUGS = [
     ),
     Bug(
         "promote a replica that is not in sync",
-        "splice-map/src/service/replica.rs",
+        "splice-map/src/service/replica/failover.rs",
         ".filter(|_| self.replication.is_in_sync())?;",
         ".filter(|_| self.replication.is_in_sync() || IS_ENABLED)?;",
         "P9",
@@ -271,7 +271,7 @@ BUGS = [
     ),
     Bug(
         "drop the replica of a dead holder at an admission",
-        "splice-map/src/service/replica.rs",
+        "splice-map/src/service/replica/query.rs",
         ".as_mut().filter(|it| it.state == ReplicaState::InSync)",
         ".as_mut().filter(|it| it.state == ReplicaState::InSync && !IS_ENABLED)",
         "P9",
@@ -323,7 +323,7 @@ BUGS = [
     ),
     Bug(
         "replace an instance although both reach control",
-        "splice-map/src/service/replica.rs",
+        "splice-map/src/service/replica/query.rs",
         "get_or_insert(instance_id) != instance_id",
         "get_or_insert(instance_id) != instance_id && !IS_ENABLED",
         "P9",
@@ -349,7 +349,7 @@ BUGS = [
     # 10: failover cannot loop.
     Bug(
         "fail over after every exit",
-        "splice-map/src/service/replica.rs",
+        "splice-map/src/service/replica/failover.rs",
         "let exited_at_ms = self.replication.exited_at_ms;",
         "let exited_at_ms = self.replication.exited_at_ms.filter(|_| !IS_ENABLED);",
         "P9",
