@@ -34,7 +34,7 @@ DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
 REPLICATED_SERVICES = {"replicated-rust": "rust", "replicated-python": "python"}
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None:
     with tarfile.open(GOLDEN_DIRECTORY / f"control-v{version}.tar.xz") as archive:
         archive.extractall(tmp_path / "golden", filter="data")

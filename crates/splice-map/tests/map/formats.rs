@@ -6,7 +6,7 @@ use splice_map::{Command, FormatVersion, Proposal, Reply, RouteMap, SchedulerCon
 use crate::fleet::*;
 
 /// Each released version with its logs and its backup.
-const RELEASES: [(FormatVersion, &[u8], &[u8]); 3] = [
+const RELEASES: [(FormatVersion, &[u8], &[u8]); 4] = [
     (
         FormatVersion::V1,
         include_bytes!("../golden/logs-v1.bin"),
@@ -22,6 +22,11 @@ const RELEASES: [(FormatVersion, &[u8], &[u8]); 3] = [
         include_bytes!("../golden/logs-v3.bin"),
         include_bytes!("../golden/backup-v3.bin"),
     ),
+    (
+        FormatVersion::V4,
+        include_bytes!("../golden/logs-v4.bin"),
+        include_bytes!("../golden/backup-v4.bin"),
+    ),
 ];
 
 /// A test's name and its proposals, each with the checksum of the snapshot after it.
@@ -36,7 +41,7 @@ fn read_logs() -> Vec<(FormatVersion, RecordedLog)> {
             input = rest;
         }
     }
-    assert!(logs.len() > 370);
+    assert!(logs.len() > 900);
     logs
 }
 
