@@ -3,13 +3,17 @@
 //! Control takes `AgentReport::Exited` as proof of fencing, and reuses the addresses. So it is sent
 //! only after the whole process group is killed and the addresses are removed.
 
-use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, future::pending, os::unix::process::ExitStatusExt, sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::future::try_join;
+use rustix::process::Signal;
 use splice_api::{
-    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, FINISH_FILE_PATH,
-    OUTPUT_SEPARATOR, UNKNOWN_EXIT_REASON, strip_process_output,
+    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, ExitCause,
+    FINISH_FILE_PATH, OUTPUT_SEPARATOR, UNKNOWN_EXIT_REASON, strip_process_output,
 };
 use splice_proto::id::{Epoch, InstanceId};
 use tokio::{
@@ -70,8 +74,11 @@ struct Supervisor {
 
 impl Supervisor {
     async fn run(mut self, origin: Origin) {
-        let reason = match origin {
-            Origin::Exited => format!("{UNKNOWN_EXIT_REASON} while the agent was not running"),
+        let (cause, reason) = match origin {
+            Origin::Exited => (
+                ExitCause::Killed,
+                format!("{UNKNOWN_EXIT_REASON} while the agent was not running"),
+            ),
             Origin::Adopted(process) => {
                 tracing::info!(pid = process.record().pid, "adopted the instance");
                 let relay = OutputRelay::adopt(self.instance_id, self.log.clone());
@@ -79,10 +86,10 @@ impl Supervisor {
             }
             Origin::New => match self.start_process().await {
                 Ok(Some((process, relay))) => self.supervise_process(process, Some(relay)).await,
-                Ok(None) => "stopped before it started".into(),
+                Ok(None) => (ExitCause::Exited, "stopped before it started".into()),
                 Err(error) => {
                     self.host.metrics.launch_failures.inc();
-                    format!("{error:#}")
+                    (ExitCause::Exited, format!("{error:#}"))
                 }
             },
         };
@@ -101,7 +108,7 @@ impl Supervisor {
             self.working_directory.mark_standby();
         }
         let Self { host, instance_id, mut assignment, log, .. } = self;
-        host.reporter.send_report(AgentReport::Exited { instance_id, reason });
+        host.reporter.send_report(AgentReport::Exited { instance_id, reason, cause: Some(cause) });
 
         // Until the exit is committed, the directory keeps a restarted agent from a second launch.
         while assignment.changed().await.is_ok() {}
@@ -163,12 +170,12 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Follows the assignment until `process` exits, and returns the reason for the exit.
+    /// Follows the assignment until `process` exits, and returns the cause and the reason.
     async fn supervise_process(
         &mut self,
         mut process: Process,
         relay: Option<OutputRelay>,
-    ) -> String {
+    ) -> (ExitCause, String) {
         let (host, log, assignment) =
             (self.host.clone(), self.log.clone(), self.assignment.clone());
         host.metrics.instances.inc();
@@ -179,6 +186,8 @@ impl Supervisor {
         }
         let status = process.reap_group().await;
         host.metrics.instances.dec();
+        let is_killed = status.is_none_or(|it| it.signal() == Some(Signal::KILL.as_raw()));
+        let cause = if is_killed { ExitCause::Killed } else { ExitCause::Exited };
         let reason = status.map_or(UNKNOWN_EXIT_REASON.into(), |status| {
             format!("the process ended with {status}")
         });
@@ -188,19 +197,21 @@ impl Supervisor {
         // No later generation waits for the fence of these, so their scan can be shared.
         if directive == Directive::Retire || self.has_service_finished() {
             host.record_retirement(exited);
-            return reason;
+            return (cause, reason);
         }
         drop(spawn_blocking(|| kill_descendants(&[exited])).await);
         if directive != Directive::Run {
-            return reason;
+            return (cause, reason);
         }
         host.metrics.unexpected_exits.inc();
         if let Some(relay) = relay {
             relay.wait_for_exit().await;
         }
         match log.read_tail(&self.assignment.borrow().environment) {
-            Ok(output) if !output.is_empty() => format!("{reason}{OUTPUT_SEPARATOR}{output}"),
-            _ => reason,
+            Ok(output) if !output.is_empty() => {
+                (cause, format!("{reason}{OUTPUT_SEPARATOR}{output}"))
+            }
+            _ => (cause, reason),
         }
     }
 

@@ -142,6 +142,8 @@ pub const AGENT_LAUNCH: &str = "/v1/agent/launch";
 pub const AGENT_INVENTORY: &str = "/v1/agent/inventory";
 /// `POST` a list of service ids: returns those that the map does not list.
 pub const AGENT_UNKNOWN_SERVICES: &str = "/v1/agent/unknown-services";
+/// Agent role. POST `Vec<ShutdownQuery>`: `ShutdownStatus`.
+pub const AGENT_SHUTDOWN_STATUS: &str = "/v1/agent/shutdown-status";
 
 /// Instance role. GET with `WatchQuery`: lines of `WatchEvent<InstanceView>`.
 pub const INSTANCE_WATCH: &str = "/v1/instance/watch";

@@ -24,10 +24,31 @@ const KILL_MARKER: &str = "(SIGKILL)";
 pub(crate) const REASON_MARKERS: [&str; 4] =
     [OUTPUT_SEPARATOR, RESTORE_FAILURE_REASON, UNKNOWN_EXIT_REASON, KILL_MARKER];
 
-/// Returns whether `reason` describes an exit by SIGKILL, or one that the loss of the host explains.
-pub fn is_external_kill(reason: &str) -> bool {
-    let reason = strip_process_output(reason);
-    reason.contains(KILL_MARKER) || reason.contains(UNKNOWN_EXIT_REASON)
+/// Why an instance has stopped. It decides whether a failover could repeat a crash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ExitCause {
+    /// It ended or failed by itself, so its last input may be the cause.
+    Exited,
+    /// It got SIGKILL, or its host was lost.
+    Killed,
+    /// It stopped after SIGTERM.
+    Terminated,
+}
+
+impl ExitCause {
+    /// Returns the cause of a report from release 0.4.0 or earlier, which has only a `reason`.
+    pub fn infer_from_reason(reason: &str) -> Self {
+        let summary = strip_process_output(reason);
+        if reason.ends_with(" stopped: terminated") {
+            Self::Terminated
+        } else if summary.contains(KILL_MARKER) || summary.contains(UNKNOWN_EXIT_REASON) {
+            Self::Killed
+        } else {
+            Self::Exited
+        }
+    }
 }
 
 /// A fact about the instance that the caller's certificate names.
@@ -61,10 +82,14 @@ pub enum InstanceReport {
     Unbound { epoch: Epoch },
     /// It closed the links of every gateway that the roster of `version` removes.
     RosterApplied { version: MapVersion },
-    /// The holder asks to be moved, for example after SIGTERM.
+    /// `TerminationStarted` without a deadline. Control assumes `DEFAULT_TERMINATION_TIMEOUT`.
     MoveRequested,
     /// It will never run service code again. Without an agent, this also stands for its exit.
-    Stopped { reason: String },
+    Stopped {
+        reason: String,
+        #[serde(default)]
+        cause: Option<ExitCause>,
+    },
     /// Precedes `Ready`. While it is the holder, only a forced move starts a target.
     RefusesMoves { reason: String },
     /// It refuses the new streams that `InstanceView::refusals` of `version` cover.
@@ -95,6 +120,9 @@ pub enum InstanceReport {
     /// The holder has received `InstanceView::replica_query`, but its event loop is busy or, with
     /// `is_isolated`, it hears no gateway. It needs `InstanceView::accepts_move_protection`.
     ReplicaQueryDeferred { query: MapVersion, is_isolated: bool },
+    /// The holder got SIGTERM and asks to be moved. It exits in `remaining_ms`, moved or not. It
+    /// needs `InstanceView::accepts_termination_deadline`.
+    TerminationStarted { remaining_ms: u64 },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.
@@ -109,11 +137,19 @@ pub enum AgentReport {
     /// Answers `AddressState::Removing`.
     AddressRemoved { instance_id: InstanceId, epoch: Epoch },
     /// The process has exited or will never start, and all its addresses are removed.
-    Exited { instance_id: InstanceId, reason: String },
+    Exited {
+        instance_id: InstanceId,
+        reason: String,
+        #[serde(default)]
+        cause: Option<ExitCause>,
+    },
     /// The host's program files differ from `AgentInstance::program_digest`.
     ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
     /// Precedes `Exited` if the instance has left its `FINISH_FILE_PATH`.
     Finished { instance_id: InstanceId },
+    /// The host shuts down, and stops this holder in `remaining_ms`. It needs
+    /// `ShutdownStatus::can_evacuate`.
+    ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
 }
 
 impl AgentReport {
@@ -125,6 +161,7 @@ impl AgentReport {
             | Self::AddressRemoved { instance_id, .. }
             | Self::ProgramDiffers { instance_id, .. }
             | Self::Finished { instance_id }
+            | Self::ShutdownStarted { instance_id, .. }
             | Self::Exited { instance_id, .. } => *instance_id,
         }
     }

@@ -287,4 +287,7 @@ pub struct InstanceView {
     /// Only the released placements from this epoch on may extend their redirects.
     #[serde(default)]
     pub min_redirect_epoch: Option<Epoch>,
+    /// Control accepts `InstanceReport::TerminationStarted`.
+    #[serde(default)]
+    pub accepts_termination_deadline: bool,
 }

@@ -128,7 +128,8 @@ impl Benchmark {
         if let Decision::Admit { move_id, .. } = decision {
             let Instance { host, instance_id, .. } =
                 self.map.get_move(move_id).unwrap().source.unwrap();
-            let reports = vec![AgentReport::Exited { instance_id, reason: String::new() }];
+            let reports =
+                vec![AgentReport::Exited { instance_id, reason: String::new(), cause: None }];
             self.apply(Command::AgentReports { host, reports });
         }
     }

@@ -143,6 +143,7 @@ impl RouteMap {
                 accepts_move_protection: false,
                 next_replica: None,
                 min_redirect_epoch: None,
+                accepts_termination_deadline: false,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -179,6 +180,7 @@ impl RouteMap {
             accepts_move_protection: service.is_replicated() && self.cluster.is_version_4(),
             next_replica: service.replication.next_replica.as_ref().map(|it| it.placement),
             min_redirect_epoch: self.cluster.is_version_4().then_some(service.redirects.min_epoch),
+            accepts_termination_deadline: self.cluster.is_version_5(),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

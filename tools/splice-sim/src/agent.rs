@@ -46,7 +46,11 @@ impl Agent {
                 instances.insert(instance_id, Instance::new(launch, environment));
             }
             let Some(instance) = instances.get_mut(&instance_id) else {
-                reports.push(AgentReport::Exited { instance_id, reason: "exited".into() });
+                reports.push(AgentReport::Exited {
+                    instance_id,
+                    reason: "exited".into(),
+                    cause: None,
+                });
                 continue;
             };
             instance.has_exited |= entry.directive == Directive::Stop;

@@ -110,7 +110,7 @@ async fn run_instance(
             .await?;
         }
     }
-    let report = AgentReport::Exited { instance_id, reason: "exit status 0".into() };
+    let report = AgentReport::Exited { instance_id, reason: "exit status 0".into(), cause: None };
     agent.post(path::AGENT_REPORTS).json(&[report]).send_until_served::<Committed>().await?;
     Ok(())
 }

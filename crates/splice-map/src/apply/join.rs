@@ -8,7 +8,7 @@ use splice_proto::id::ServiceId;
 use super::check_range;
 use crate::{
     Reply, RouteMap, TokenHash,
-    service::{Location, MoveRecord, ServiceRecord},
+    service::{DepartureCause, Location, MoveRecord, ServiceRecord},
 };
 
 const MAX_TOKENS_PER_SERVICE: usize = 256;
@@ -88,7 +88,7 @@ impl RouteMap {
             } else if let Some(move_id) = due_move_id {
                 service.admit_move(move_id, location, cluster);
             } else {
-                service.ensure_move_requested(false, cluster);
+                service.ensure_move_requested(DepartureCause::Replacement, None, cluster);
                 service.admit_move(service.get_admissible_move()?.id(), location, cluster);
             }
             service.get_successor().map(|instance| service.describe_launch(instance, cluster))

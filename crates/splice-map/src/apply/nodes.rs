@@ -92,7 +92,7 @@ impl RouteMap {
             if service.is_holder(instance_id) {
                 service.promote_replica(reason, cluster);
             }
-            service.handle_exit(instance_id, reason.to_owned(), cluster);
+            service.handle_exit(instance_id, reason.to_owned(), None, cluster);
         });
         if let Some(host) = self.cluster.hosts.remove(name) {
             self.remove_pool_if_unused(&host.registration);

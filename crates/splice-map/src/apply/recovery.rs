@@ -5,7 +5,10 @@ use serde_with::As;
 use splice_api::{AgentInventory, GatewayInventory, InstanceInventory};
 use splice_proto::id::{Epoch, Generation, Incarnation, InstanceId, ServiceId};
 
-use crate::{Command, Decision, HolderFault, MoveBudgets, ObservedSilences, RouteMap, Stored};
+use crate::{
+    Command, Decision, HolderFault, MoveBudgets, ObservedSilences, RouteMap, Stored,
+    service::DepartureCause,
+};
 
 /// A decision that concerns a failed node or holder. The log stores the variants by position.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +64,7 @@ pub enum RecoveryStep {
     RecordFinish { service_id: ServiceId, generation: Generation },
     /// Exempts the key that has restored a backup from the wait for revocations.
     AdmitRestoringKey { key_id: String },
-    /// Starts a second instance on `host` for a terminating holder whose target of `epoch` is late.
+    /// Starts a second target on `host`, beside that of `epoch`. Only release 0.4.0 decides this.
     LaunchSpareTarget { service_id: ServiceId, epoch: Epoch, host: String },
     /// Abandons the target of `epoch` without counting that as a failed start on its host.
     WithdrawTarget { service_id: ServiceId, epoch: Epoch, reason: String },
@@ -131,7 +134,7 @@ impl RouteMap {
                         let reason =
                             format!("gateways cannot reach service {} on it", service.spec.name);
                         cluster.quarantine_host(&holder.host, reason);
-                        service.ensure_move_requested(false, cluster);
+                        service.ensure_move_requested(DepartureCause::Replacement, None, cluster);
                     }
                 });
             }
@@ -166,7 +169,7 @@ impl RouteMap {
                 for instance_id in instance_ids {
                     self.update_by_instance(instance_id, |service, cluster| {
                         let reason = "the fence command powered off the host".to_owned();
-                        service.handle_exit(instance_id, reason, cluster);
+                        service.handle_exit(instance_id, reason, None, cluster);
                     });
                 }
             }

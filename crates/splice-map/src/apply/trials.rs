@@ -8,7 +8,7 @@ use splice_proto::id::{Epoch, InstanceId, MoveId, ServiceId};
 
 use crate::{
     Decision, RouteMap,
-    service::{Build, MoveGoal, MoveRecord, ServiceRecord, TrialSubject},
+    service::{Build, DepartureCause, MoveGoal, MoveRecord, ServiceRecord, TrialSubject},
     state::Cluster,
 };
 
@@ -198,7 +198,7 @@ impl RouteMap {
         let Some(id) = record.status.operation_id else {
             // A holder that asks for a move is about to end, so it has nothing to lose.
             let can_stay = record.goal != MoveGoal::KeepRunning
-                || record.departure.is_some_and(|it| !it.is_terminating);
+                || record.has_cause(DepartureCause::Replacement);
             return (is_failed && can_stay).then_some(Withdrawal::RefuseFailedProgram);
         };
         let operation = self.cluster.operations.get(&id)?;

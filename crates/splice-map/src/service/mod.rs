@@ -12,6 +12,7 @@ mod redirects;
 mod replica;
 mod reports;
 mod revisions;
+mod role;
 mod spare_target;
 mod takeover;
 mod trial;
@@ -20,20 +21,22 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::{Directive, Instance, MovePhase, ServiceSpec};
+use splice_api::{Instance, MovePhase, ServiceSpec};
 use splice_proto::{
     id::{Epoch, Generation, InstanceId, MapVersion, MoveId, ServiceId},
     route::Route,
 };
 
 pub(crate) use self::{
+    departure::DepartureCause,
     deployments::RESTART_REASON,
     evacuations::PendingEvacuation,
     instance::{InstanceRecord, Location},
-    moves::{MoveRecord, MoveSchedule, Position},
+    moves::{DEFAULT_MAX_ATTEMPTS, MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
     replica::Replication,
     revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
+    role::InstanceRole,
     takeover::{ActivityQuery, Recovery},
     trial::{ATTRIBUTION_PERIOD_MS, Activation, Trial, TrialSubject},
 };
@@ -57,8 +60,7 @@ pub(crate) struct ServiceRecord {
     /// The highest epoch and generation that may have been issued.
     pub last_epoch: Epoch,
     pub last_generation: Generation,
-    /// Every process that may exist. Only the holder, its successor, their replicas, a probe and a spare
-    /// target have `Directive::Run`.
+    /// Every process that may exist. [`Self::get_role`] tells what each is for.
     pub instances: Vec<InstanceRecord>,
     /// The unfinished moves. At most one is starting or granted.
     pub moves: Vec<MoveRecord>,
@@ -175,17 +177,6 @@ impl ServiceRecord {
     /// Returns why only a forced move can give the service a new process.
     pub fn get_move_refusal(&self) -> Option<&str> {
         self.get_holder()?.move_refusal.as_deref()
-    }
-
-    /// Returns the target of a move, or the first instance of a generation.
-    pub fn get_successor(&self) -> Option<&InstanceRecord> {
-        self.instances.iter().find(|instance| {
-            instance.directive == Directive::Run
-                && !self.is_holder(instance.id())
-                && self.recovery.probe_id != Some(instance.id())
-                && !self.is_spare_target(instance.id())
-                && !self.is_any_replica(instance.id())
-        })
     }
 
     /// Returns the move that is starting or granted.

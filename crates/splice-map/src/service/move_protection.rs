@@ -31,29 +31,30 @@ impl ServiceRecord {
         record.request.mode == MoveMode::Move && (!is_automatic || self.must_holder_leave())
     }
 
-    /// Returns whether the replica is all that survives the holder's SIGTERM if no target starts.
+    /// Returns whether the replica is all that survives the holder's deadline if no target starts.
     pub fn is_replica_last_resort(&self) -> bool {
-        self.get_terminating_move().is_some() && self.replication.is_in_sync()
+        self.get_deadline_move().is_some() && self.replication.is_in_sync()
     }
 
     /// Frees the lock or the capacity that a target needs and the replica has. A terminating holder
     /// fails over instead, because its target may still not start.
     pub(super) fn displace_replica(&mut self, cluster: &mut Cluster) {
         if self.is_replica_last_resort() {
-            self.promote_replica("the holder got SIGTERM, and no target has started", cluster);
+            let reason = match self.get_terminating_move() {
+                Some(_) => "the holder got SIGTERM, and no target has started",
+                None => "the holder's host shuts down, and no target has started",
+            };
+            self.promote_replica(reason, cluster);
         } else {
             self.release_replica(cluster);
         }
     }
 
-    /// Returns whether the holder has got SIGTERM, or its host is being evacuated.
+    /// Returns whether the holder has a deadline, or its host is being evacuated.
     fn must_holder_leave(&self) -> bool {
         self.get_holder().is_some_and(|holder| {
-            self.moves.iter().any(|record| {
-                record.evacuated_host.as_ref() == Some(&holder.host)
-                    || (record.departure)
-                        .is_some_and(|it| it.is_terminating && it.instance_id == holder.id())
-            })
+            self.get_deadline_move().is_some()
+                || self.moves.iter().any(|it| it.evacuated_host.as_ref() == Some(&holder.host))
         })
     }
 

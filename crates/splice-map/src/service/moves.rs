@@ -11,12 +11,14 @@ use splice_proto::{
     route::{Grant, Placement},
 };
 
-use super::{Location, MoveGoal, ServiceRecord, departure::Departure};
+use super::{DepartureCause, Location, MoveGoal, ServiceRecord, departure::Departure};
 use crate::{Since2, Since4, Stored, state::Cluster};
 
-const DEFAULT_MAX_ATTEMPTS: u32 = 3;
+pub(crate) const DEFAULT_MAX_ATTEMPTS: u32 = 3;
 /// The delay before a retry is this, times the number of failed attempts.
 const RETRY_DELAY_MS: u64 = 100;
+/// A shutdown has no limit on attempts, so its delay grows with their square, up to this.
+const MAX_SHUTDOWN_RETRY_DELAY_MS: u64 = 5_000;
 /// A move that was queued for this long and took its pool's last address probably delays others.
 const URGENT_QUEUE_TIME_MS: u64 = 500;
 
@@ -96,7 +98,17 @@ impl MoveRecord {
     }
 
     pub fn has_attempts_left(&self) -> bool {
-        self.status.attempt_count < self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS)
+        self.has_cause(DepartureCause::Shutdown)
+            || self.status.attempt_count < self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS)
+    }
+
+    fn compute_retry_delay_ms(&self) -> u64 {
+        let attempt_count = u64::from(self.status.attempt_count);
+        let delay_ms = RETRY_DELAY_MS * attempt_count;
+        match self.has_cause(DepartureCause::Shutdown) {
+            true => delay_ms.saturating_mul(attempt_count).min(MAX_SHUTDOWN_RETRY_DELAY_MS),
+            false => delay_ms,
+        }
     }
 
     /// Returns whether an attempt has failed, and only one more is allowed.
@@ -482,8 +494,10 @@ impl ServiceRecord {
         let can_readdress = self.has_agent() && cluster.is_version_3();
         let record = self.get_move_mut(move_id)?;
         let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
-        let attempt_count = record.status.attempt_count;
-        let is_refused = !is_retryable && attempt.target_failure.is_none();
+        // A service that refuses now may accept before its host's deadline.
+        let is_refused = !is_retryable
+            && attempt.target_failure.is_none()
+            && !record.has_cause(DepartureCause::Shutdown);
         let has_attempts = record.has_attempts_left();
         // The policy exists to change addresses, which a service that cannot move can still do.
         let should_readdress = can_readdress
@@ -498,7 +512,7 @@ impl ServiceRecord {
         record.status.is_service_fault = is_service_fault && attempt.target_failure.is_none();
         record.status.reason = attempt.target_failure.or(Some(reason));
         record.status.phase = MovePhase::Queued;
-        record.due_at_ms = cluster.time_ms + RETRY_DELAY_MS * u64::from(attempt_count);
+        record.due_at_ms = cluster.time_ms + record.compute_retry_delay_ms();
         match (record.is_cancelled, should_retry) {
             (true, _) => self.finish_move(move_id, MoveOutcome::Cancelled, None, cluster),
             (false, false) => self.finish_move(move_id, MoveOutcome::Aborted, None, cluster),

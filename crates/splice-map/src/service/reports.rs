@@ -1,12 +1,14 @@
 //! Reports from instances and agents. One that no longer applies changes nothing.
 
 use splice_api::{
-    AddressState, AgentReport, Directive, HandoverStatistics, InstanceReport, ReplicaState,
+    AddressState, AgentReport, Directive, ExitCause, HandoverStatistics, InstanceReport,
+    ReplicaState,
 };
 use splice_proto::id::{Epoch, Generation, InstanceId};
 
-use super::ServiceRecord;
-use super::{moves::AttemptFailure, replica::ReplicaRecord};
+use super::{
+    DepartureCause, InstanceRole, ServiceRecord, moves::AttemptFailure, replica::ReplicaRecord,
+};
 use crate::state::Cluster;
 
 const MAX_REASON_BYTES: usize = 512;
@@ -22,7 +24,7 @@ impl ServiceRecord {
         | InstanceReport::RefusesMoves { reason }
         | InstanceReport::ReplicaSupport { refusal: Some(reason) }
         | InstanceReport::ReplicaLost { reason, .. }
-        | InstanceReport::Stopped { reason } = &mut report
+        | InstanceReport::Stopped { reason, .. } = &mut report
             && cluster.is_version_4()
         {
             *reason = self.mask_environment(reason);
@@ -72,7 +74,16 @@ impl ServiceRecord {
             InstanceReport::Finished => self.handle_finished(instance_id, cluster),
             InstanceReport::MoveRequested => {
                 if self.is_holder(instance_id) {
-                    self.ensure_move_requested(true, cluster);
+                    self.ensure_move_requested(DepartureCause::Termination, None, cluster);
+                }
+            }
+            InstanceReport::TerminationStarted { remaining_ms } => {
+                if self.is_holder(instance_id) {
+                    self.ensure_move_requested(
+                        DepartureCause::Termination,
+                        Some(remaining_ms),
+                        cluster,
+                    );
                 }
             }
             InstanceReport::ReplicaSupport { refusal } => {
@@ -111,10 +122,12 @@ impl ServiceRecord {
             InstanceReport::ReplicaQueryAcknowledged { query } => {
                 self.handle_query_acknowledgement(instance_id, query);
             }
-            InstanceReport::Stopped { reason } if self.has_agent() => {
-                self.handle_stop(instance_id, reason, cluster);
+            InstanceReport::Stopped { reason, cause } if self.has_agent() => {
+                self.handle_stop(instance_id, reason, cause, cluster);
             }
-            InstanceReport::Stopped { reason } => self.handle_exit(instance_id, reason, cluster),
+            InstanceReport::Stopped { reason, cause } => {
+                self.handle_exit(instance_id, reason, cause, cluster)
+            }
         }
     }
 
@@ -147,15 +160,30 @@ impl ServiceRecord {
                 });
             }
             AgentReport::Finished { instance_id } => self.handle_finished(instance_id, cluster),
-            AgentReport::Exited { instance_id, reason } => {
-                self.handle_exit(instance_id, reason, cluster);
+            AgentReport::Exited { instance_id, reason, cause } => {
+                self.handle_exit(instance_id, reason, cause, cluster);
+            }
+            AgentReport::ShutdownStarted { instance_id, remaining_ms } => {
+                if self.is_holder(instance_id) {
+                    self.ensure_move_requested(
+                        DepartureCause::Shutdown,
+                        Some(remaining_ms),
+                        cluster,
+                    );
+                }
             }
         }
     }
 
     /// Removes an instance whose process is gone, and frees its addresses.
-    pub fn handle_exit(&mut self, instance_id: InstanceId, reason: String, cluster: &mut Cluster) {
-        self.handle_stop(instance_id, reason, cluster);
+    pub fn handle_exit(
+        &mut self,
+        instance_id: InstanceId,
+        reason: String,
+        cause: Option<ExitCause>,
+        cluster: &mut Cluster,
+    ) {
+        self.handle_stop(instance_id, reason, cause, cluster);
         self.free_addresses(instance_id, cluster, |_| true);
         self.instances.retain(|instance| instance.id() != instance_id);
     }
@@ -190,32 +218,39 @@ impl ServiceRecord {
         cluster.record_audit("instance", format!("finish service {}", self.spec.name));
     }
 
-    fn handle_stop(&mut self, instance_id: InstanceId, reason: String, cluster: &mut Cluster) {
+    fn handle_stop(
+        &mut self,
+        instance_id: InstanceId,
+        reason: String,
+        cause: Option<ExitCause>,
+        cluster: &mut Cluster,
+    ) {
         self.end_conflicting_redirects(instance_id, cluster);
-        if let Some(instance) = self.get_instance(instance_id)
-            && instance.directive == Directive::Run
-        {
-            let host = &instance.host;
-            let reason = truncate_reason(format!("the instance on host {host} stopped: {reason}"));
-            if self.is_holder(instance_id) {
+        let Some(instance) = self.get_instance(instance_id) else { return };
+        let host = &instance.host;
+        let reason = truncate_reason(format!("the instance on host {host} stopped: {reason}"));
+        match self.get_role(instance) {
+            InstanceRole::Holder => {
                 if !self.recovery.is_finished
                     && cluster.hosts.get(host).is_none_or(|host| !host.is_silent)
                 {
+                    let cause = (cause.filter(|_| cluster.is_version_5()))
+                        .unwrap_or_else(|| ExitCause::infer_from_reason(&reason));
                     self.attribute_exit(&reason, cluster);
-                    self.fail_over_after_exit(&reason, cluster);
+                    self.fail_over_after_exit(cause, &reason, cluster);
                 } else {
                     self.promote_replica(&reason, cluster);
                 }
                 if self.is_holder(instance_id) {
                     self.recovery.holder_loss.get_or_insert(reason);
                 }
-            } else if self.is_replica(instance_id) {
-                self.fail_replica(reason, cluster);
-            } else if self.is_next_replica(instance_id) {
-                self.fail_next_replica();
-            } else {
+            }
+            InstanceRole::Replica => _ = self.fail_replica(reason, cluster),
+            InstanceRole::NextReplica => self.fail_next_replica(),
+            InstanceRole::Candidate | InstanceRole::Probe | InstanceRole::SpareTarget => {
                 self.abandon_target(instance.first_placement.epoch, reason, cluster);
             }
+            InstanceRole::Retiring => {}
         }
         self.deactivate_instance(instance_id, Directive::Stop);
     }

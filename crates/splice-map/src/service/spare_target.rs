@@ -1,4 +1,5 @@
-//! Hedges the start of a terminating holder's target, because a hung start looks like a slow one.
+//! Applies `RecoveryStep::LaunchSpareTarget`, which only a leader of release 0.4.0 decides. Its logs
+//! must replay, and it may lead during an upgrade.
 //!
 //! The *spare target* is a second instance that belongs to no attempt. If it is ready first, or the
 //! target fails, it becomes the target of the next attempt. Otherwise it stops without a grant.

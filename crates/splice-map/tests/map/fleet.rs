@@ -153,7 +153,10 @@ impl Fleet {
     pub fn report_exit(&mut self, instance_id: InstanceId) {
         let mut instances = self.list_instances().into_iter();
         let (host, _) = instances.find(|(_, found)| found.instance_id == instance_id).unwrap();
-        self.report_as_agent(&host, AgentReport::Exited { instance_id, reason: "SIGKILL".into() });
+        self.report_as_agent(
+            &host,
+            AgentReport::Exited { instance_id, reason: "SIGKILL".into(), cause: None },
+        );
     }
 
     pub fn silence_nodes(&mut self, names: &[&str]) {
@@ -359,7 +362,11 @@ impl Fleet {
 pub fn get_agent_report(instance: &AgentInstance) -> Option<AgentReport> {
     let instance_id = instance.instance_id;
     if instance.directive != Directive::Run {
-        return Some(AgentReport::Exited { instance_id, reason: "exit status 0".to_owned() });
+        return Some(AgentReport::Exited {
+            instance_id,
+            reason: "exit status 0".to_owned(),
+            cause: None,
+        });
     }
     instance.addresses.iter().find_map(|&AssignedAddress { epoch, state, .. }| match state {
         AddressState::Adding => Some(AgentReport::AddressAdded { instance_id, epoch }),

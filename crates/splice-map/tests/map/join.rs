@@ -72,7 +72,7 @@ fn standby_becomes_the_target_when_the_holder_asks_to_be_moved() {
     let target = launch.placement;
     fleet.report(target.instance_id, InstanceReport::Ready { pid: 2 });
     fleet.report(target.instance_id, InstanceReport::Active { epoch: target.epoch });
-    fleet.report(source, InstanceReport::Stopped { reason: "released".to_owned() });
+    fleet.report(source, InstanceReport::Stopped { reason: "released".to_owned(), cause: None });
     assert!(fleet.map.list_moves(&MoveQuery::default())[0].is_source_freed);
     assert!(join_service(&mut fleet, true).unwrap().is_move_target);
 }

@@ -742,7 +742,7 @@ fn kills_of_the_holder_discard_the_replica_only_in_a_fast_series() {
                 let Instance { instance_id, host, .. } = fleet.get_holder("s0");
                 fleet.report_as_agent(
                     &host,
-                    AgentReport::Exited { instance_id, reason: reason.into() },
+                    AgentReport::Exited { instance_id, reason: reason.into(), cause: None },
                 );
                 run_until_protected(&mut fleet);
                 fleet.run_for(gap_ms);

@@ -289,6 +289,6 @@ fn text_from_an_instance_shows_no_value_of_any_revision() {
     fleet.report(holder_id, InstanceReport::RefusesMoves { reason: text.into() });
     let error = fleet.apply(Command::RequestMove(build_move("s0"))).unwrap_err();
     assert_contains(Some(error.message), expected);
-    fleet.report(holder_id, InstanceReport::Stopped { reason: text.into() });
+    fleet.report(holder_id, InstanceReport::Stopped { reason: text.into(), cause: None });
     assert_contains(fleet.get_service("s0").last_failure, expected);
 }

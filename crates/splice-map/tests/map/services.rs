@@ -107,7 +107,10 @@ fn agent_speaks_only_for_its_own_host() {
     let instance_id = fleet.get_holder("s0").instance_id;
     assert_eq!(fleet.map.get_launch("h1", instance_id).unwrap_err().code, ErrorCode::Forbidden);
     assert_eq!(fleet.map.get_launch("h0", instance_id).unwrap_err().code, ErrorCode::Refused);
-    fleet.report_as_agent("h1", AgentReport::Exited { instance_id, reason: String::new() });
+    fleet.report_as_agent(
+        "h1",
+        AgentReport::Exited { instance_id, reason: String::new(), cause: None },
+    );
     assert_eq!(fleet.get_holder("s0").instance_id, instance_id);
 }
 

@@ -591,7 +591,10 @@ fn exit_at_the_termination_timeout_is_no_repeated_crash() {
             fleet.terminate_holder("s0");
             fleet.report_exit(holder_id);
         } else {
-            fleet.report(holder_id, InstanceReport::Stopped { reason: "terminated".to_owned() });
+            fleet.report(
+                holder_id,
+                InstanceReport::Stopped { reason: "terminated".to_owned(), cause: None },
+            );
         }
         assert_eq!(fleet.get_service("s0").holder.map(|it| it.instance_id), Some(replica_id));
     }

@@ -128,7 +128,10 @@ fn fence_covers_a_target_that_answered_inactive() {
     fleet.report(target.instance_id, InstanceReport::Active { epoch: grant.target.epoch });
     assert_eq!(fleet.get_move(grant.move_id).outcome, Some(MoveOutcome::Failed));
     assert_fence_waits(&mut fleet);
-    fleet.report(target.instance_id, InstanceReport::Stopped { reason: "fenced".to_owned() });
+    fleet.report(
+        target.instance_id,
+        InstanceReport::Stopped { reason: "fenced".to_owned(), cause: None },
+    );
     assert_recovers(&mut fleet, TICK_MS);
 }
 

@@ -42,13 +42,25 @@ define_layouts! {
         lost_incarnations: Vec<Incarnation>,
     }
 
+    enum ExitCause {
+        Exited,
+        Killed,
+        Terminated,
+    }
+
     enum AgentReport {
         AddressAdded { instance_id: InstanceId, epoch: Epoch },
         AddressFailed { instance_id: InstanceId, epoch: Epoch, reason: String },
         AddressRemoved { instance_id: InstanceId, epoch: Epoch },
-        Exited { instance_id: InstanceId, reason: String },
+        Exited {
+            instance_id: InstanceId,
+            reason: String,
+            #[serde(with = "As::<crate::Since5<Option<Stored>>>")]
+            cause: Option<ExitCause>,
+        },
         ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
         Finished { instance_id: InstanceId },
+        ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
     }
 
     enum InstanceReport {
@@ -84,6 +96,8 @@ define_layouts! {
         MoveRequested,
         Stopped {
             reason: String,
+            #[serde(with = "As::<crate::Since5<Option<Stored>>>")]
+            cause: Option<ExitCause>,
         },
         RefusesMoves {
             reason: String,
@@ -120,6 +134,9 @@ define_layouts! {
         ReplicaQueryDeferred {
             query: MapVersion,
             is_isolated: bool,
+        },
+        TerminationStarted {
+            remaining_ms: u64,
         },
     }
 

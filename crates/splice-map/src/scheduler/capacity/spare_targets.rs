@@ -94,7 +94,7 @@ impl Observation<'_> {
     /// Returns the target of a terminating holder if it has no running spare, is much slower to
     /// start than the holder was, and one last start fits before the deadline.
     fn find_overdue_target<'s>(&self, service: &'s ServiceRecord) -> Option<&'s InstanceRecord> {
-        let deadline_ms = service.get_terminating_move()?.get_termination_deadline_ms();
+        let deadline_ms = service.get_terminating_move()?.get_deadline_ms()?;
         let target =
             service.get_successor().filter(|it| service.has_agent() && it.pid.is_none())?;
         let start_ms = service.get_holder()?.start_duration_ms?;

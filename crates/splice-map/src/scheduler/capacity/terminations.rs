@@ -34,7 +34,7 @@ impl Capacity<'_> {
         if let Some(record) = service.get_terminating_move()
             && service.get_successor().is_none_or(|target| target.pid.is_none())
         {
-            let deadline_ms = record.get_termination_deadline_ms();
+            let deadline_ms = record.get_deadline_ms().unwrap_or_default();
             self.update_host(host, |host| {
                 let starts = &mut host.termination_starts;
                 starts.count += 1;

@@ -1,6 +1,6 @@
 //! Failover: the promotion of a replica, and the retirement of the holder that it replaces.
 
-use splice_api::{Directive, Failover, is_external_kill};
+use splice_api::{Directive, ExitCause, Failover};
 use splice_proto::{
     id::{InstanceId, MapVersion},
     route::Placement,
@@ -18,27 +18,25 @@ const REPEATED_EXIT_PERIOD_MS: u64 = 60_000;
 const MAX_KILL_SERIES_LENGTH: u32 = 10;
 const KILL_SERIES_GAP_MS: u64 = 2_000;
 const FAILOVER_REASON: &str = "the service failed over";
-/// Ends the reason of an instance that has reported `StopReason::Terminated`.
-const TERMINATION_REASON_SUFFIX: &str = " stopped: terminated";
 
 impl ServiceRecord {
     /// Replaces a holder whose own process has exited, unless the last one did so too. An exit after
     /// SIGTERM does not count.
     pub(in crate::service) fn fail_over_after_exit(
         &mut self,
+        cause: ExitCause,
         reason: &str,
         cluster: &mut Cluster,
     ) -> Option<()> {
         let now_ms = cluster.time_ms;
         // The move after a SIGTERM is missing between its abort and the holder's next request.
-        let is_terminated =
-            self.get_terminating_move().is_some() || reason.ends_with(TERMINATION_REASON_SUFFIX);
+        let is_terminated = self.get_terminating_move().is_some() || cause == ExitCause::Terminated;
         if cluster.is_version_4() && is_terminated {
             self.promote_replica(reason, cluster)?;
             self.fail_open_trial(reason, cluster);
             return Some(());
         }
-        if cluster.is_version_4() && is_external_kill(reason) {
+        if cluster.is_version_4() && cause == ExitCause::Killed {
             let (killed_at_ms, length) = &mut self.replication.kill_series;
             let is_in_series = now_ms.abs_diff(*killed_at_ms) < KILL_SERIES_GAP_MS;
             (*killed_at_ms, *length) = (now_ms, if is_in_series { *length + 1 } else { 1 });
