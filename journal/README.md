@@ -13,6 +13,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The stall of a move](stall.md)
 - [Stall baselines](stall-baselines.md)
 - [Several storms on one cluster](storm-rounds.md)
+- [Where the time of a full-size storm goes](storm-time.md)
 - [What sets the storm's stall on one machine](stall-cause.md)
 - [Batching only while a loop competes for a CPU](batching-under-load.md)
 - [Clients that stayed stalled after a pause](pause-recovery.md)
