@@ -9,7 +9,7 @@ use crate::{
     listen::Refusals,
     route::{GatewayRoster, Placement},
     tunnel::{CheckpointError, Tunnel, take_decoded},
-    version::{CHECKPOINT_VERSION, check_checkpoint_version},
+    version::check_checkpoint_version,
 };
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         let copies = std::mem::take(&mut handover.sent_buffers);
         let logs = std::mem::take(&mut handover.sent_logs);
         let target = handover.grant.target;
-        append_encoded(&(CHECKPOINT_VERSION, self.build_header(&target)), output);
+        append_encoded(&(self.get_checkpoint_version(), self.build_header(&target)), output);
         for owned in self.tunnels.values() {
             append_encoded(&owned.owner, output);
             owned.tunnel.write_checkpoint(&copies, &logs, output);

@@ -12,7 +12,7 @@ use crate::{
     link::CloseReason,
     route::Placement,
     tunnel::{Event, Side, Tunnel},
-    version::{INITIAL_WIRE_VERSION, MAX_WIRE_VERSION},
+    version::{DEFAULT_WIRE_VERSION, INITIAL_WIRE_VERSION, parse_version_request},
 };
 
 impl<T> Holder<T> {
@@ -77,10 +77,20 @@ impl<T> Holder<T> {
                 }
                 Message::Link(message) => {
                     *input = &input[size..];
+                    if let (LinkMessage::Ping, Some(version)) =
+                        (&message, parse_version_request(payload))
+                    {
+                        link.requested_version = version;
+                        self.answer_link(id)?;
+                    }
                     if let LinkMessage::Acknowledge(_) = message {
                         self.requested_interval.handle_payload(id, payload, self.now);
                         if payload == REPLICAS_REQUEST && !self.announced_replicas.is_empty() {
                             self.send_replicas(id);
+                        }
+                        // A new process of the gateway sends it, which may have a higher version.
+                        if payload == REPLICAS_REQUEST {
+                            self.send_version_request(id);
                         }
                     }
                     self.handle_link_message(id, message)?;
@@ -139,7 +149,7 @@ impl<T> Holder<T> {
             return Ok(());
         };
         link.hello = Some(hello);
-        link.link.wire_version = hello.max_wire_version.min(MAX_WIRE_VERSION);
+        link.link.wire_version = hello.max_wire_version.min(DEFAULT_WIRE_VERSION);
         link.link.send_message(LinkMessage::Version(link.link.wire_version));
         if is_for_readdress || matches!(self.phase, Phase::Empty | Phase::Staged) {
             link.link.send_message(LinkMessage::Standby);
@@ -180,6 +190,12 @@ impl<T> Holder<T> {
             return Ok(());
         };
         link.tunnel_id = Some(tunnel_id);
+        let version =
+            (owned.tunnel.wire_version.min(hello.max_wire_version)).max(link.requested_version);
+        if version > link.link.wire_version {
+            link.link.wire_version = version;
+            link.link.send_message(LinkMessage::Version(version));
+        }
         owned.tunnel.wire_version = owned.tunnel.wire_version.max(link.link.wire_version);
         if let Some((received, start)) = link.pending_attach.take() {
             owned.tunnel.handle_attach(received, start)?;
@@ -209,6 +225,7 @@ impl<T> Holder<T> {
             if !self.announced_replicas.is_empty() {
                 self.send_replicas(id);
             }
+            self.send_version_request(id);
             self.send_prepare(id);
         }
         Ok(())

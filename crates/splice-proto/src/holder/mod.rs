@@ -9,6 +9,7 @@ mod refusals;
 mod replica;
 mod timers;
 mod turn;
+mod version;
 
 use std::{
     collections::VecDeque,
@@ -60,6 +61,7 @@ pub struct Holder<T> {
     /// The replicas that gateways dial if they lose this holder.
     announced_replicas: Vec<Placement>,
     is_finish_announced: bool,
+    requests_latest_version: bool,
     roster: GatewayRoster,
     /// Known from the first route or from the checkpoint.
     service_id: Option<ServiceId>,
@@ -109,6 +111,8 @@ struct GatewayLink {
     /// The name in the gateway's certificate.
     gateway_name: String,
     has_version: bool,
+    /// The wire version to which the gateway has asked to raise the tunnel, or 0.
+    requested_version: u32,
     hello: Option<Hello>,
     /// Set once the gateway has been checked to own this tunnel.
     tunnel_id: Option<TunnelId>,
@@ -174,6 +178,7 @@ impl<T> Holder<T> {
             min_extension_epoch: None,
             announced_replicas: Vec::new(),
             is_finish_announced: false,
+            requests_latest_version: false,
             roster: GatewayRoster::default(),
             service_id: None,
             refusals: Refusals::default(),
@@ -246,6 +251,7 @@ impl<T> Holder<T> {
             link: Link::new(self.now),
             gateway_name,
             has_version: false,
+            requested_version: 0,
             hello: None,
             tunnel_id: None,
             pending_attach: None,

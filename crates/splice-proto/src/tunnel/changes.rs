@@ -6,7 +6,11 @@ use super::{
     CheckpointError, ReceivedBuffers, SentBuffers, Tunnel, checkpoint::Header, log::Log,
     stream::Stream, take_decoded,
 };
-use crate::{frame::append_encoded, id::StreamId};
+use crate::{frame::append_encoded, id::StreamId, version::DEFAULT_WIRE_VERSION};
+
+/// Set in the log position of a raised tunnel. A replica of release 0.4.0, which could not decode
+/// the tunnel's frames after a promotion, then refuses the changes.
+const RAISED_BIT: u64 = 1 << 63;
 
 /// A stream with the number of bytes that remain of its previous backlog, or `None` if it is gone.
 type StreamChange<S> = (StreamId, Option<(S, usize)>);
@@ -33,7 +37,8 @@ impl<T: Serialize> Tunnel<T> {
         let log_start = self.writer.log.start();
         let log_position = if is_first { log_start } else { self.writer.copied_end.max(log_start) };
         let header = self.build_partial_header(&SentBuffers::default(), log_position, backlogs);
-        append_encoded(&(log_position, header, changes), output);
+        let raised_bit = if self.wire_version > DEFAULT_WIRE_VERSION { RAISED_BIT } else { 0 };
+        append_encoded(&(log_position | raised_bit, header, changes), output);
         for id in ids {
             if let Some(backlog) = self.streams.get(&id).and_then(|it| it.backlog.as_ref()) {
                 backlog.mark_copied();
@@ -85,7 +90,7 @@ impl<T: DeserializeOwned> Tunnel<T> {
         if log_start > log.end() && log_start <= u64::MAX / 2 {
             *log = Log::new(log_start, &self.settings.budget.logs);
         }
-        if log_position != log.end() || log.truncate_before(log_start).is_err() {
+        if log_position & !RAISED_BIT != log.end() || log.truncate_before(log_start).is_err() {
             return Err(CheckpointError::Malformed);
         }
         log_chunks.into_iter().for_each(|frames| self.writer.send_encoded(frames));

@@ -19,13 +19,15 @@ use crate::{
     frame::append_encoded,
     id::{StreamId, TunnelId},
     settings::Settings,
-    version::{CHECKPOINT_VERSION, INITIAL_WIRE_VERSION},
+    version::{CHECKPOINT_VERSION, INITIAL_WIRE_VERSION, MAX_WIRE_VERSION},
 };
 
 /// Why a checkpoint was not restored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum CheckpointError {
-    #[error("checkpoint format {0} is not supported; expected {CHECKPOINT_VERSION}")]
+    #[error(
+        "checkpoint format {0} is not supported; expected {CHECKPOINT_VERSION} to {MAX_WIRE_VERSION}"
+    )]
     Version(u64),
     #[error("the tunnel checkpoint is truncated or malformed")]
     Malformed,

@@ -12,7 +12,7 @@ use crate::{
     link::CloseReason,
     route::Placement,
     tunnel::{Event, Side, Tunnel},
-    version::MAX_WIRE_VERSION,
+    version::{MAX_WIRE_VERSION, parse_version_request},
 };
 
 impl<T> Upstream<T> {
@@ -66,13 +66,17 @@ impl<T> Upstream<T> {
                     continue;
                 }
                 Message::Link(LinkMessage::Version(version @ ..=MAX_WIRE_VERSION)) => {
-                    link.wire_version = version
+                    link.wire_version = version;
+                    self.raise_tunnel_version();
                 }
                 Message::Link(LinkMessage::Skip(byte_count)) => link.skip_input(byte_count),
                 Message::Link(LinkMessage::Ping) => {
                     link.send_acknowledgement(self.tunnel.as_mut());
                     if payload == FINISH_NOTICE && self.is_holder_link(id) {
                         self.actions.push_back(Action::Finished { generation: self.generation });
+                    }
+                    if parse_version_request(payload).is_some() && self.is_holder_link(id) {
+                        self.send_version_request();
                     }
                 }
                 Message::Link(LinkMessage::Standby) if self.is_holder_link(id) => {
@@ -114,10 +118,12 @@ impl<T> Upstream<T> {
                 }
                 self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
                 (self.tunnel_deadline, self.flush) = (None, FlushProgress::default());
-                if let Some((holder, tunnel)) = self.holder.as_mut().zip(self.tunnel.as_mut()) {
-                    let link_version = holder.link().map_or(0, |link| link.wire_version);
-                    tunnel.wire_version = tunnel.wire_version.max(link_version);
+                if let Some(holder) = &mut self.holder {
                     holder.handle_attach(start);
+                }
+                self.raise_tunnel_version();
+                if self.requests_latest_version {
+                    self.send_version_request();
                 }
                 self.end_search();
                 // The holder runs, and repeats `Prepare` if its move is still pending.

@@ -5,6 +5,7 @@ mod flush;
 mod input;
 mod search;
 mod state;
+mod version;
 
 use std::{
     collections::VecDeque,
@@ -56,6 +57,7 @@ pub struct Upstream<T> {
     tunnel_deadline: Option<Instant>,
     /// The holder's link of the latest acknowledgement that answered no ping.
     keepalive_link: Option<LinkId>,
+    requests_latest_version: bool,
     flush: FlushProgress,
     search: Search,
     next_link_id: u64,
@@ -103,6 +105,7 @@ impl<T> Upstream<T> {
             tunnel: None,
             tunnel_deadline: None,
             keepalive_link: None,
+            requests_latest_version: false,
             flush: FlushProgress::default(),
             search: Search::default(),
             next_link_id: 0,
