@@ -52,6 +52,8 @@ pub enum ProblemKind {
     SlowCheckpoints,
     /// The holder has work that cannot move.
     MovesBlocked,
+    /// The only control node has another one in `control_addresses`, and waits for it after a reboot.
+    ControlNodeNotMember,
     /// A kind that a later release has added.
     #[serde(other)]
     Other,

@@ -56,6 +56,16 @@ impl ControlAddresses {
         self.0.is_empty()
     }
 
+    /// Resolves each entry by itself. One that does not resolve has no address.
+    pub async fn resolve_entries(&self) -> Vec<(&str, Vec<SocketAddr>)> {
+        let mut entries = Vec::new();
+        for entry in &self.0 {
+            let addresses = tokio::net::lookup_host(entry).await.into_iter().flatten();
+            entries.push((entry.as_str(), addresses.collect()));
+        }
+        entries
+    }
+
     /// Skips a name that does not resolve, like a control node that is down, unless no other is
     /// left. It blocks.
     pub fn resolve(&self) -> io::Result<Vec<SocketAddr>> {

@@ -20,7 +20,8 @@ pub struct Config {
     pub listen_address: SocketAddr,
     /// The address that other control nodes dial. `None` means `listen_address`.
     pub advertised_address: Option<SocketAddr>,
-    /// The control nodes to ask for admission when the data directory is empty.
+    /// The control nodes to ask for admission when the data directory is empty. After a reboot, a
+    /// node whose disk has no other member waits for all of them.
     pub control_addresses: ControlAddresses,
     /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_address: Option<SocketAddr>,

@@ -20,6 +20,7 @@ use crate::{
     error::{build_internal_error, build_unavailable_error},
     leader_request::{Heartbeat, LeaderRequest},
     metrics::Metrics,
+    old_disk::ListedNodes,
     raft::{
         LogId, MemberId, Types, build_raft_config,
         transport::{Connector, LEADER_PATH, PeerClient},
@@ -46,6 +47,7 @@ pub(crate) struct Consensus {
     pub election_timeout: Duration,
     /// Signalled when a peer shows that this node has started from an old disk.
     pub fork_detection: Notify,
+    pub listed_nodes: Arc<ListedNodes>,
     leader_client: parking_lot::Mutex<Option<Arc<PeerClient>>>,
     pub heartbeats: BatchSender<Heartbeat>,
     barriers: BatchSender<()>,
@@ -80,6 +82,7 @@ impl Consensus {
         certificates: &Certificates,
         connector: &Connector,
         metrics: &Metrics,
+        listed_nodes: &Arc<ListedNodes>,
         disk: AcceptedDisk,
     ) -> anyhow::Result<Arc<Self>> {
         let AcceptedDisk { database, election_floor, .. } = disk;
@@ -105,6 +108,7 @@ impl Consensus {
             election_timeout: Duration::from_millis(config.election_timeout_ms),
             leader_client: parking_lot::Mutex::default(),
             fork_detection: Notify::new(),
+            listed_nodes: listed_nodes.clone(),
             heartbeats,
             barriers,
             quorum: watch::Sender::new(Err(build_unavailable_error(

@@ -72,10 +72,12 @@ impl Consensus {
     }
 
     async fn get_status(&self) -> Result<Status, ApiError> {
-        self.read_scheduler(|scheduler, map, now_ms| {
+        let read_status = |scheduler: &Scheduler, map: &RouteMap, now_ms| {
             scheduler.get_status(map, now_ms, self.name.clone(), self.list_members())
-        })
-        .await
+        };
+        let mut status = self.read_scheduler(read_status).await?;
+        status.problems.extend(self.find_reboot_problem().await);
+        Ok(status)
     }
 
     /// Confirms with a quorum that this node leads, and returns the read index once it is applied.

@@ -24,6 +24,7 @@ use crate::{
     metrics::Metrics,
     node::Node,
     observer::{observe_map, observe_raft},
+    old_disk::ListedNodes,
     probe::{NodeReport, Position},
     raft::{generate_member_id, transport::Connector},
     rotation::observe_rotation,
@@ -93,6 +94,7 @@ pub async fn run_node(
         api_runtime: Handle::current(),
         raft_runtime,
         readiness: Readiness::default(),
+        listed_nodes: Arc::new(ListedNodes::new(&config)),
         state: Mutex::new(Err("it is starting".into())),
         startup_report: NodeReport {
             peer,
@@ -147,8 +149,8 @@ impl Node {
         let (node, disk) = (self.clone(), accept_disk(self, database).await?);
         let may_have_grown = disk.may_have_grown;
         let start_consensus = async move {
-            let Self { config, certificates, connector, metrics, .. } = &*node;
-            Consensus::start(config, certificates, connector, metrics, disk).await
+            let Self { config, certificates, connector, metrics, listed_nodes, .. } = &*node;
+            Consensus::start(config, certificates, connector, metrics, listed_nodes, disk).await
         };
         let consensus = self.raft_runtime.spawn(start_consensus).await??;
         let mut metrics = consensus.raft.metrics();
@@ -186,6 +188,7 @@ impl Node {
         let apply_config = async |config: Config| {
             config.validate()?;
             self.certificates.reload(&config)?;
+            self.listed_nodes.set_addresses(config.control_addresses.clone());
             self.scheduler_config.send_if_modified(|current| {
                 std::mem::replace(current, config.scheduler.clone()) != config.scheduler
             });

@@ -67,7 +67,12 @@ impl Consensus {
                     "{name:?} runs as a removed member: restart it with an empty data directory"
                 )));
             }
-            None => self.add_learner(&call.actor, report.member_id, peer).await?,
+            None => {
+                if members.iter().all(|member| member.name == self.name) {
+                    self.check_growth(peer).await?;
+                }
+                self.add_learner(&call.actor, report.member_id, peer).await?
+            }
         }
         Err(build_unavailable_error(format!("{name:?} is a learner that is still catching up")))
     }

@@ -34,6 +34,7 @@ pub(crate) struct Node {
     /// Runs Raft and its connections, so that a backlog of API calls causes no election.
     pub raft_runtime: Handle,
     pub readiness: Readiness,
+    pub listed_nodes: Arc<crate::old_disk::ListedNodes>,
     /// `Err` with the reason while the node does not serve.
     pub state: Mutex<Result<(), String>>,
     /// Describes the disk as the node found it.

@@ -7,6 +7,8 @@
 //! | No mark, and no member is ahead of the disk. | It starts. |
 //! | No mark, and the others have a quorum. | It rejoins. |
 //! | No mark, no quorum, and every member answers. | It starts with an election floor. |
+//!
+//! For a disk with one member, every node in `control_addresses` must answer as if it were one.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
@@ -49,6 +51,14 @@ pub(crate) async fn accept_disk(
     if let Some(database) = &database {
         Mark::rename_after_rotation(&node.certificates.mark_file, &database.header);
     }
+    if own.position.membership.nodes().count() > 1
+        && node.listed_nodes.list_other_entries().await.is_empty()
+    {
+        tracing::warn!(
+            "control_addresses lists no other member, so a disk from when this node was the only \
+             one could start a second cluster"
+        );
+    }
     let mark = Mark::read(&node.certificates.mark_file);
     if let Some(mark) = &mark
         && let Some(database) = database.take_if(|database| mark.is_reached_by(&database.header))
@@ -65,9 +75,7 @@ pub(crate) async fn accept_disk(
     addresses.extend(planned_members.iter().map(|peer| peer.address));
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
-        addresses.extend(
-            node.config.control_addresses.resolve_in_background().await.unwrap_or_default(),
-        );
+        addresses.extend(node.listed_nodes.resolve_addresses().await);
         let probes = addresses.iter().map(|address| probe_node(&node.connector, *address));
         let reports: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
         addresses
@@ -75,7 +83,8 @@ pub(crate) async fn accept_disk(
         let bound = match (&database, &mark) {
             (None, _) => Err("the disk is empty".to_owned()),
             (Some(_), Some(_)) => Err("the disk is below the high-water mark".to_owned()),
-            (Some(_), None) => check_answers(planned_members.iter(), &own, &reports)
+            (Some(_), None) => (node.listed_nodes.check_sole_member(&own, &reports).await)
+                .and_then(|()| check_answers(planned_members.iter(), &own, &reports))
                 .and_then(|()| compute_bound(&own, &reports)),
         };
         if !bound.as_ref().is_ok_and(|bound| bound.last_log_id <= own.position.last_log_id) {
@@ -149,9 +158,7 @@ pub(crate) async fn request_promotion(node: &Node, consensus: &Consensus) {
         let own = node.get_report();
         let request = LeaderRequest::Promote(*consensus.raft.node_id(), own.peer);
         let mut addresses = list_addresses(&own.position.membership);
-        addresses.extend(
-            node.config.control_addresses.resolve_in_background().await.unwrap_or_default(),
-        );
+        addresses.extend(node.listed_nodes.resolve_addresses().await);
         match broadcast_request(node, addresses, &request).await {
             Ok(()) => return,
             Err(error) if error.code == ErrorCode::Refused => {

@@ -128,6 +128,9 @@ async fn operator_adds_and_removes_members() {
     assert!(error.to_string().contains("leaves no quorum"), "{error}");
 
     cluster.create_node().await.start();
+    // The restart applies the `control_addresses` that list the new node.
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
     let node = &cluster.nodes[1];
     wait_until("the refusal", async || node.read_log().contains("an operator must add it")).await;
     let request = AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
@@ -202,14 +205,51 @@ async fn sigterm_transfers_leadership_and_exits_cleanly() {
     assert_ne!(cluster.find_leader().await, leader);
 }
 
+async fn add_member(cluster: &Cluster, index: usize) -> Result<(), Error> {
+    let node = &cluster.nodes[index];
+    wait_until("the refusal", async || node.read_log().contains("must add it")).await;
+    let request = AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
+    cluster.operator.post(path::MEMBERS).json(&request).send_for_bytes().await.map(drop)
+}
+
 async fn add_two_members(cluster: &mut Cluster) {
-    for index in 1..3 {
+    for _ in 1..3 {
         cluster.create_node().await.start();
-        let node = &cluster.nodes[index];
-        wait_until("the refusal", async || node.read_log().contains("must add it")).await;
-        let request = AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
-        cluster.operator.post(path::MEMBERS).json(&request).send_for_bytes().await.unwrap();
     }
+    let error = add_member(cluster, 1).await.unwrap_err();
+    assert!(error.to_string().contains("control_addresses"), "{error}");
+    // The restart applies the `control_addresses` that list the new nodes.
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    for index in 1..3 {
+        add_member(cluster, index).await.unwrap();
+    }
+}
+
+fn list_only_own_address(node: &mut NodeProcess) {
+    node.config.control_addresses = vec![node.peer.address].into();
+}
+
+#[tokio::test]
+async fn isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.nodes[0].kill();
+    cluster.nodes[0].save_disk();
+    cluster.nodes[0].start();
+    add_two_members(&mut cluster).await;
+    cluster.nodes[0].kill_and_remove_mark();
+    create_service(&cluster.operator, "kept").await.unwrap();
+    cluster.isolate_node(Some(0));
+    let founder = &mut cluster.nodes[0];
+    founder.restore_disk();
+    // The delay of the first election, which would otherwise hide the write, is then 0.6 s.
+    founder.config.election_timeout_ms = 100;
+    founder.start();
+    wait_until("the wait", async || founder.read_log().contains("has one member")).await;
+    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
+    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+    cluster.isolate_node(None);
+    assert_services_everywhere(&cluster, &["kept"]).await;
 }
 
 #[tokio::test]
@@ -224,6 +264,7 @@ async fn disk_of_the_only_member_accepts_no_write_before_later_members_can_call(
     cluster.isolate_node(Some(0));
     let founder = &mut cluster.nodes[0];
     founder.restore_disk();
+    list_only_own_address(founder);
     founder.config.election_timeout_ms = 8_000;
     founder.start();
     let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
@@ -243,6 +284,8 @@ async fn disk_from_before_the_cluster_grew_leaves_no_second_cluster() {
         cluster.isolate_node(Some(0));
         let founder = &mut cluster.nodes[0];
         founder.restore_disk();
+        let addresses = founder.config.control_addresses.clone();
+        list_only_own_address(founder);
         if is_growth_recorded {
             splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
         }
@@ -256,6 +299,7 @@ async fn disk_from_before_the_cluster_grew_leaves_no_second_cluster() {
             let founder = &mut cluster.nodes[0];
             wait_until("the exit", async || founder.read_log().contains("cluster grew")).await;
             founder.kill();
+            founder.config.control_addresses = addresses;
             founder.start();
         }
         assert_services_everywhere(&cluster, &["kept"]).await;
@@ -272,7 +316,13 @@ async fn forced_new_cluster_waits_for_no_planned_member_after_a_reboot() {
     let founder = &mut cluster.nodes[0];
     splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
     recover_node(&founder.config, Recovery::ForceNewCluster { backup_file: None }).unwrap();
+    founder.start();
+    let status: splice_api::Status = cluster.operator.get(path::STATUS).send().await.unwrap();
+    let is_warning = |it: &splice_api::Problem| it.message.starts_with("after a reboot");
+    assert!(status.problems.iter().any(is_warning), "{:?}", status.problems);
+    let founder = &mut cluster.nodes[0];
     founder.kill_and_remove_mark();
+    list_only_own_address(founder);
     founder.start();
     assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
 }
