@@ -151,7 +151,7 @@ def test_issued_and_reloaded_keys_are_recorded(tmp_path: Path) -> None:
         client.verify_request()
 
 
-def test_revocation_covers_an_unused_key_from_its_own_fast_clock(tmp_path: Path) -> None:
+def test_revocation_covers_an_unused_key_from_a_fast_clock(tmp_path: Path) -> None:
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
     if not library:
         pytest.skip("libfaketime is not installed")
@@ -168,7 +168,32 @@ def test_revocation_covers_an_unused_key_from_its_own_fast_clock(tmp_path: Path)
         control.kill()
         run_with_fast_clock(*issue)
         cluster.restart_node(control)
-        run_with_fast_clock("key", "revoke", "viewer/bob")
+        cluster.run_command("key", "revoke", "viewer/bob", "--timeout=60")
         assert "is revoked" in run_splice(*use, check=False).stderr
         run_with_fast_clock(*issue)
         run_splice(*use)
+
+
+def test_new_key_of_a_revoked_name_works_after_its_admission(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--control-nodes=1", "--gateways=1", "--hosts=1") as cluster:
+        cluster.run_command("key", "revoke", "viewer/bob")
+        [control] = cluster.control_nodes
+        control.kill()
+        issued = cluster.run_json("key", "issue", "viewer/bob", f"--directory={tmp_path}")
+        cluster.restart_node(control)
+        use = [f"--config={issued['config_file']}", "--timeout=60", "service", "list"]
+        admission = run_splice(*use, check=False).stderr.split("`")[1].split()[1:]
+        assert "hexadecimal" in cluster.run_command(*admission[:-1], "id", check=False).stderr
+        cluster.run_command(*admission)
+        run_splice(*use)
+
+        cluster.run_command("key", "revoke", "viewer/bob")
+        assert "is revoked" in run_splice(*use, check=False).stderr
+        assert "is revoked" in cluster.run_command(*admission, check=False).stderr
+
+        # Each run of `splice init` replaces the operator's key, which the previous one admits.
+        cluster.run_command("key", "revoke", "operator/admin")
+        nodes = {"control": control, "gateway": cluster.gateways[0], "host": cluster.agents[0]}
+        options = [f"--{role}={node.ip}" for role, node in nodes.items()]
+        run_splice("init", f"--directory={tmp_path}", *options)
+        assert len(list_key_ids(cluster, "operator/admin")) == 2

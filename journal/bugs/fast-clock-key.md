@@ -13,3 +13,19 @@ issue` and `init` are documented to need no cluster.
 up.
 
 **Test.** `test_revocation_covers_an_unused_key_from_its_own_fast_clock`.
+
+## The remainder, for two machines
+
+"No fix is possible" held only for a decision by timestamps. A revocation now closes the name: control refuses each of its
+keys that it has not recorded, until an operator runs `key admit`. Names that were never revoked keep offline issuance.
+
+A first idea was to store the revocation with an infinite time. That breaks the merge of a backup, which orders two
+revocations of one name by their times. So the times stay, and an admitted key gets the time of the revocation before it.
+
+`splice init` replaces the operator's key at each run, so one revocation of `operator/admin` would have locked the operator out
+at the next run. It therefore admits the new key with the previous one.
+
+One case still trusts the time: a key that a restored cluster accepts before any node has told it of the revocation.
+
+**Tests.** `test_revocation_covers_an_unused_key_from_a_fast_clock` replaces the test above, and revokes with a correct clock.
+`test_new_key_of_a_revoked_name_works_after_its_admission`.

@@ -14,3 +14,21 @@ discards the disk as soon as a peer shows a later leader or log. An earlier atte
 **Cost.** None.
 
 **Test.** `disk_from_before_the_cluster_grew_leaves_no_second_cluster`.
+
+## The remainder, for a copy that no member reaches
+
+Such a copy still accepted writes after its delay of six election timeouts. The argument that nothing can be done assumed that a
+sole member must start unasked, whatever its configuration says.
+
+| option | cost |
+|---|---|
+| A key `is_single_member`, false by default | Every cluster of one node stops at its first reboot after the upgrade, unless its operator has set the key. |
+| The same key, true by default | It is unsafe by default. |
+| A file outside the data directory that records the growth | The configuration directory is read-only under systemd, and a reinstallation deletes it. |
+| A sole member waits for every other entry of `control_addresses`, and `member add` requires the entry | A shrunk cluster waits after a reboot, until the list is corrected. |
+
+The last one is the earlier attempt, and the choice. Waiting costs time and not writes, `status` now warns before the reboot,
+and a reload ends the wait. A name that resolves to all members does not count as an entry, because such records omit
+members that are down. If the configuration is restored too, only the earlier delay remains.
+
+**Test.** `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`.

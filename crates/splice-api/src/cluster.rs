@@ -191,6 +191,16 @@ pub struct Revocations {
     pub token_hashes: BTreeSet<[u8; 32]>,
 }
 
+/// Accepts a key that was issued to a name after that name's revocation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct KeyAdmission {
+    /// `ROLE/NAME`.
+    pub subject: String,
+    pub key_id: String,
+}
+
 /// Revokes one key, or every key of a subject except the caller's own.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -20,6 +20,7 @@ use crate::{
     node_config::{PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE, generate_config},
     rotation::read_trusted_roots,
     topology::{NodeSpec, Role, Topology},
+    users::register_key,
 };
 
 /// What a cluster is for.
@@ -60,7 +61,11 @@ pub fn initialize_cluster<'a>(
     let (nodes, kept_nodes): (Vec<_>, Vec<_>) = topology.nodes.iter().partition(should_write);
     kept_nodes.iter().try_for_each(|node| writer.check_kept_node(node))?;
     nodes.iter().try_for_each(|node| writer.write_node(node))?;
+    let previous_operator = create_operator_client(directory).ok();
     writer.write_operator()?;
+    if !is_new_cluster && purpose != Purpose::Test {
+        register_key(&directory.join(layout::OPERATOR_CONFIG_FILE), previous_operator);
+    }
     let members = list_control_nodes(directory, topology);
     if is_new_cluster {
         splice_control::bootstrap_cluster(&members)?;

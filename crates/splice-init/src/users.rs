@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use splice_client::OperatorConfig;
-use splice_identity::{Authority, CredentialFiles, DEFAULT_LIFETIME, Identity, Role};
+use splice_api::{ErrorCode, KeyAdmission, path};
+use splice_client::{ControlClient, OperatorConfig};
+use splice_identity::{Authority, CredentialFiles, Credentials, DEFAULT_LIFETIME, Identity, Role};
 
-use crate::{cluster::create_private_directory, layout};
+use crate::{cluster::create_private_directory, create_operator_client, layout};
 
 const RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -43,17 +44,33 @@ pub fn issue_user_key(cluster_directory: &Path, subject: &str) -> Result<PathBuf
     config.credentials.resolve_paths(&directory).write(&ca_pem, &certificate)?;
     let config_file = directory.join("operator.toml");
     layout::write_operator_config(&config_file, &config, &config)?;
-    // A cluster that is unreachable records the key at its first use.
-    let _ = record_key(&config, &config_file);
+    register_key(&config_file, create_operator_client(cluster_directory).ok());
     Ok(config_file)
 }
 
-/// Makes one call with the key, so that its revocation does not depend on this machine's clock.
-fn record_key(config: &OperatorConfig, config_file: &Path) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
+/// Makes one call with the new key of `config_file`, so that `splice key list` shows it. If its name
+/// has been revoked, `operator` admits it. An unreachable cluster learns of it at its first use.
+pub(crate) fn register_key(config_file: &Path, operator: Option<ControlClient>) {
+    let register = async || -> Result<()> {
+        let config: OperatorConfig = splice_node::load_toml(config_file)?;
         let client = config.create_client(config_file)?;
-        client.get("/v1/openapi.json").timeout(RECORD_TIMEOUT).send_for_bytes().await?;
-        Ok(())
-    })
+        let result = client.get("/v1/openapi.json").timeout(RECORD_TIMEOUT).send_for_bytes().await;
+        let Some(refusal) = result.err().filter(|it| it.code() == Some(ErrorCode::Forbidden))
+        else {
+            return Ok(());
+        };
+        let directory = config_file.parent().expect("the file is in a subdirectory");
+        let certificate =
+            Credentials::load(&config.credentials.resolve_paths(directory))?.certificate_info();
+        let identity = &certificate.identity;
+        let subject = format!("{}/{}", identity.role(), identity.name().unwrap_or_default());
+        let admission = KeyAdmission { subject, key_id: certificate.key_id.clone() };
+        let operator = operator.context(refusal.to_string())?;
+        let request = operator.post(path::KEYS).json(&admission).timeout(RECORD_TIMEOUT);
+        request.send_for_bytes().await.map(drop).context(refusal.to_string())
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    if let Err(error) = runtime.map_err(Into::into).and_then(|it| it.block_on(register())) {
+        eprintln!("The key of {} does not work yet: {error:#}", config_file.display());
+    }
 }

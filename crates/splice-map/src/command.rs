@@ -150,6 +150,11 @@ pub enum Command {
         keep_revision: bool,
         discard_state: bool,
     },
+    /// Accepts a new key of a subject that has been revoked.
+    AdmitKey {
+        subject: String,
+        key_id: String,
+    },
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

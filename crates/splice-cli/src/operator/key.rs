@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::SystemTime};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use splice_api::{ForceQuery, Key, RevocationRequest, path};
+use splice_api::{ForceQuery, Key, KeyAdmission, RevocationRequest, path};
 
 use super::{
     gateway::commit_unless_live,
@@ -18,6 +18,13 @@ pub enum KeyCommand {
     Issue(IssueArguments),
     /// List the keys that nodes and operators have used.
     List,
+    /// Accept a key that was issued to a name after that name's revocation.
+    Admit {
+        #[arg(value_name = "ROLE/NAME")]
+        subject: String,
+        /// The id that the refusal of the key names.
+        key_id: String,
+    },
     /// Revoke one key, or every key of a subject except the one that this command uses.
     Revoke {
         /// A key id, or a subject such as operator/admin.
@@ -53,6 +60,11 @@ pub async fn run_command(session: &Session, command: KeyCommand) -> Result<()> {
     match command {
         KeyCommand::Issue(arguments) => issue_key(output, &arguments),
         KeyCommand::List => output.print_response(client.get(path::KEYS), format_keys).await,
+        KeyCommand::Admit { subject, key_id } => {
+            let message = format!("admitted key {key_id} of {subject}");
+            let admission = KeyAdmission { subject, key_id };
+            session.commit(client.post(path::KEYS).json(&admission), message).await
+        }
         KeyCommand::Revoke { target, force } => {
             let message = match target.contains('/') {
                 true => {

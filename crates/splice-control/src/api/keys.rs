@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use splice_api::{ApiError, Committed, ErrorCode, ForceQuery, Key, RevocationRequest};
+use splice_api::{
+    ApiError, Committed, ErrorCode, ForceQuery, Key, KeyAdmission, RevocationRequest,
+};
 use splice_identity::{CLOCK_SKEW_ALLOWANCE, Identity};
 use splice_map::{Command, FormatVersion};
 use tokio::time::sleep;
@@ -21,12 +23,32 @@ pub(super) async fn list_keys(call: Call, _: NoBody) -> JsonResult<Vec<Key>> {
     call.read_list(|map, _| map.keys().list_keys()).await
 }
 
+pub(super) async fn admit_key(
+    call: Call,
+    KeyAdmission { subject, key_id }: KeyAdmission,
+) -> JsonResult<Committed> {
+    let own_key_id = call.caller.0.as_ref().map_or("", |certificate| &certificate.key_id);
+    let is_key_id =
+        key_id.len() == own_key_id.len() && key_id.bytes().all(|it| it.is_ascii_hexdigit());
+    if !is_subject(&subject) || !is_key_id {
+        let message = format!(
+            "expected ROLE/NAME and a key id of {} hexadecimal digits, got {subject:?} and {key_id:?}",
+            own_key_id.len()
+        );
+        return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+    }
+    call.write(Command::AdmitKey { subject, key_id: key_id.to_ascii_lowercase() }).await
+}
+
+fn is_subject(text: &str) -> bool {
+    format!("splice://{text}").parse::<Identity>().is_ok_and(|identity| identity.name().is_some())
+}
+
 pub(super) async fn revoke_keys(
     call: Call<ForceQuery>,
     RevocationRequest { target }: RevocationRequest,
 ) -> JsonResult<Committed> {
-    let subject = format!("splice://{target}").parse::<Identity>();
-    if target.contains('/') && !subject.is_ok_and(|identity| identity.name().is_some()) {
+    if target.contains('/') && !is_subject(&target) {
         let message =
             format!("target {target:?} is neither a key id nor ROLE/NAME, such as operator/admin");
         return Err(ApiError::new(ErrorCode::InvalidRequest, message));

@@ -117,6 +117,7 @@ fn register_endpoints() -> Registry {
             Put GATEWAY_PACED_DRAIN nodes::start_paced_drain, "Drain a gateway and close its connections";
             Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
 
+            Post KEYS keys::admit_key, "Admit a new key of a revoked name";
             Post REVOCATIONS keys::revoke_keys, "Revoke a key, or the keys of a subject";
             Post MEMBERS cluster::add_member, "Add a control node";
             Delete MEMBER cluster::remove_member, "Remove a control node";

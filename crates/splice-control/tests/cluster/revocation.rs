@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use splice_api::{AddMemberRequest, Committed, ErrorCode, Member, RevocationRequest, path};
+use splice_api::{
+    AddMemberRequest, Committed, ErrorCode, KeyAdmission, Member, RevocationRequest, path,
+};
 use splice_identity::{DEFAULT_LIFETIME, Identity};
 use tokio::time::sleep;
 
@@ -46,6 +48,10 @@ async fn revocation_covers_exactly_the_keys_issued_before_its_first_call() {
         let result = earlier.get(path).send_for_bytes().await.map(drop);
         assert_eq!(get_error_code(result), ErrorCode::Forbidden);
     }
+    let refusal = later.get(path::SERVICES).send_for_bytes().await.unwrap_err().to_string();
+    let key_id = refusal.split_once("key ").unwrap().1.split(' ').next().unwrap().to_owned();
+    let admission = KeyAdmission { subject: "operator/bob".into(), key_id };
+    cluster.operator.post(path::KEYS).json(&admission).send_for_bytes().await.unwrap();
     list_service_names(&later).await;
     assert_eq!(revoke_subject(&cluster, "operator/bob").await, committed);
     list_service_names(&later).await;

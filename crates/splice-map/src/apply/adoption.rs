@@ -31,6 +31,7 @@ impl RouteMap {
             | Command::ForceRestore { .. }
             | Command::RecordAudit { .. }
             | Command::RecordKey(_)
+            | Command::AdmitKey { .. }
             | Command::RecordReply { .. }
             | Command::RevokeKeys { .. }
             | Command::Schedule(_) => Ok(()),

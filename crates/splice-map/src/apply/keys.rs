@@ -5,7 +5,7 @@ use std::sync::Arc;
 use splice_api::ApiError;
 use splice_proto::id::ServiceId;
 
-use crate::{KeyRegistry, RouteMap, Topic, state::not_found_error};
+use crate::{KeyRegistry, KeyUse, RouteMap, Topic, state::not_found_error};
 
 impl RouteMap {
     pub fn keys(&self) -> &Arc<KeyRegistry> {
@@ -14,6 +14,20 @@ impl RouteMap {
 
     pub(super) fn get_keys_mut(&mut self) -> &mut KeyRegistry {
         Arc::make_mut(&mut self.cluster.keys)
+    }
+
+    pub(super) fn record_key(&mut self, key: KeyUse) -> Result<(), ApiError> {
+        if self.cluster.is_version_5() {
+            self.keys().check_key(&key)?;
+        }
+        self.get_keys_mut().record_key(key)
+    }
+
+    pub(super) fn admit_key(&mut self, subject: String, key_id: String) -> Result<(), ApiError> {
+        self.get_keys_mut().admit_key(subject, key_id)?;
+        // A restore learns the admitted keys from the nodes, with the revocations.
+        self.publish_revocations();
+        Ok(())
     }
 
     /// `target` is a subject or a key id.

@@ -185,7 +185,8 @@ impl RouteMap {
             Command::RevokeJoinTokens { service } => self.revoke_join_tokens(&service)?,
             Command::Restore { backup } => return self.restore_backup(&backup, false),
             Command::ForceRestore { backup } => return self.restore_backup(&backup, true),
-            Command::RecordKey(key) => self.get_keys_mut().record_key(key)?,
+            Command::RecordKey(key) => self.record_key(key)?,
+            Command::AdmitKey { subject, key_id } => self.admit_key(subject, key_id)?,
             Command::RevokeKeys { target, kept_key_id, min_issue_time_s } => {
                 self.revoke_keys(&target, kept_key_id.as_deref(), min_issue_time_s)?;
             }

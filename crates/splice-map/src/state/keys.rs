@@ -16,7 +16,8 @@ pub struct KeyRegistry {
     active: BTreeMap<String, Vec<String>>,
     /// The subject of each revoked key id.
     revoked: BTreeMap<String, String>,
-    /// A subject's unused keys are revoked if their certificate predates this Unix time.
+    /// The Unix time at which each subject was last revoked. No clock can prove that a certificate
+    /// is later, so the subject's unrecorded keys need an operator's admission.
     min_issue_times_s: BTreeMap<String, u64>,
     /// The version that last revoked anything, which agents must learn.
     #[serde(with = "As::<Since3>")]
@@ -38,8 +39,21 @@ pub struct KeyUse {
 }
 
 impl KeyRegistry {
-    /// Returns whether the key is recorded, or fails if it is revoked.
-    pub fn check_key(
+    /// Returns whether the key is recorded, or fails if it is revoked or needs an admission.
+    pub fn check_key(&self, key: &KeyUse) -> Result<bool, ApiError> {
+        let (is_recorded, KeyUse { subject, key_id, .. }) = (self.check_issue_time(key)?, key);
+        if !is_recorded && self.min_issue_times_s.contains_key(subject) {
+            let message = format!(
+                "key {key_id} is revoked with the name {subject}. If it was issued after that \
+                 revocation, run `splice key admit {subject} {key_id}` with another operator key"
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(is_recorded)
+    }
+
+    /// Like [`Self::check_key`], but trusts a certificate that claims to postdate a revocation.
+    fn check_issue_time(
         &self,
         KeyUse { subject, key_id, issued_at_s }: &KeyUse,
     ) -> Result<bool, ApiError> {
@@ -83,11 +97,19 @@ impl KeyRegistry {
     }
 
     pub(crate) fn record_key(&mut self, key: KeyUse) -> Result<(), ApiError> {
-        if !self.check_key(&key)? {
+        if !self.check_issue_time(&key)? {
             self.issue_times_s.insert(key.key_id.clone(), key.issued_at_s);
             self.active.entry(key.subject).or_default().push(key.key_id);
         }
         Ok(())
+    }
+
+    /// Records a key of a revoked subject. The keys of other subjects need no admission.
+    pub(crate) fn admit_key(&mut self, subject: String, key_id: String) -> Result<(), ApiError> {
+        match self.min_issue_times_s.get(&subject) {
+            Some(&issued_at_s) => self.record_key(KeyUse { subject, key_id, issued_at_s }),
+            None => self.check_key(&KeyUse { subject, key_id, issued_at_s: 0 }).map(drop),
+        }
     }
 
     /// Revokes the recorded keys of `subject`, except `kept_key_id`.
@@ -215,11 +237,14 @@ mod tests {
         keys.merge_backup(&backup);
         let mut restored = KeyRegistry::default();
         restored.merge_backup(&keys);
-        for keys in [keys, restored] {
+        for mut keys in [keys, restored] {
             assert!(keys.check_key(&build_key("stolen", 99)).is_err());
             assert!(keys.check_key(&build_key("unused", 9)).is_err());
             assert_eq!(keys.check_key(&build_key("kept", 1)), Ok(true));
-            assert_eq!(keys.check_key(&build_key("reissued", 10)), Ok(false));
+            assert!(keys.check_key(&build_key("reissued", 99)).is_err());
+            keys.admit_key("operator/a".into(), "reissued".into()).unwrap();
+            assert_eq!(keys.check_key(&build_key("reissued", 99)), Ok(true));
+            assert!(keys.admit_key("operator/a".into(), "stolen".into()).is_err());
         }
     }
 
