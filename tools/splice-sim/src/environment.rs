@@ -34,6 +34,9 @@ pub struct Options {
     /// With `--replicas`: fail restores and single hosts around moves instead, with spare addresses.
     #[arg(long = "move-faults", requires = "has_replicas")]
     pub has_move_faults: bool,
+    /// With `--move-faults`: leave the failed host its connections to control instead.
+    #[arg(long = "isolated-hosts", requires = "has_move_faults")]
+    pub has_isolated_hosts: bool,
     /// Also run reshuffles, rollouts and rollbacks.
     #[arg(long = "operations")]
     pub has_operations: bool,

@@ -8,6 +8,8 @@ pub struct Health {
     pub paused_until_ms: u64,
     pub control_cut_until_ms: u64,
     pub data_cut_until_ms: u64,
+    /// An instance reaches no gateway, and still reaches control and the other instances.
+    pub gateway_cut_until_ms: u64,
     /// Its private connections are reset in its next step.
     pub should_break_links: bool,
     /// An instance's event loop is in a slow handler, while its other threads run.

@@ -110,8 +110,10 @@ impl World {
             health.paused_until_ms.max(health.control_cut_until_ms).max(control.no_quorum_until_ms)
                 <= now_ms
         };
-        let has_links =
-            |health: &Health| health.paused_until_ms.max(health.data_cut_until_ms) <= now_ms;
+        let has_links = |health: &Health| {
+            health.paused_until_ms.max(health.data_cut_until_ms).max(health.gateway_cut_until_ms)
+                <= now_ms
+        };
         let agents = self.agents.iter().filter(|agent| has_control(&agent.health));
         let mut paths: Vec<_> =
             agents.map(|agent| Path::AgentToControl(agent.host.clone())).collect();

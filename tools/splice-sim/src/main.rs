@@ -11,6 +11,7 @@ mod fault;
 mod gateway;
 mod history;
 mod instance;
+mod isolated_hosts;
 mod loss_oracle;
 mod move_faults;
 mod network;
@@ -165,6 +166,23 @@ mod tests {
             "host failures in a pause",
             "host failures after a release",
             "releases stored by a replica",
+        ] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn host_that_keeps_only_control_during_a_move_never_keeps_the_service() {
+        let options = Options { has_replicas: true, has_move_faults: true, ..Options::default() };
+        let options = Options { has_isolated_hosts: true, ..options };
+        let coverage = run_seeds(0..100, options).expect("seed failed");
+        for name in [
+            "host failures before a grant",
+            "host failures during a grant",
+            "host failures in a pause",
+            "host failures after a release",
+            "hosts that lose only the gateways",
+            "moves without a fault",
         ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }

@@ -18,6 +18,13 @@ impl World {
             let services = self.wait_for_protection();
             let service = &services[self.environment.draw_index(services.len())];
             match self.environment.draw_index(11) {
+                0 if self.environment.options.has_isolated_hosts => {
+                    self.move_without_fault(service)
+                }
+                index if self.environment.options.has_isolated_hosts => {
+                    let mode = if index < 3 { MoveMode::Readdress } else { MoveMode::Move };
+                    self.isolate_host_during_move(service, mode);
+                }
                 0 => self.fail_restore_beside_paused_holder(service),
                 10 => self.lose_replica_without_control(service),
                 1 | 2 => self.fail_host_during_move(service, MoveMode::Readdress),
@@ -31,7 +38,8 @@ impl World {
         }
     }
 
-    fn fail_host_during_move(&mut self, service: &Service, mode: MoveMode) {
+    /// Runs one or two moves up to a random step, and returns the host of a random instance.
+    pub fn advance_move_randomly(&mut self, service: &Service, mode: MoveMode) -> String {
         let host_index = self.environment.draw_index(2 * self.agents.len());
         let to = self
             .agents
@@ -62,7 +70,7 @@ impl World {
             .iter()
             .map(|it| it.phase)
             .find(|it| *it != MovePhase::Queued);
-        let Self { environment, agents, instances, .. } = self;
+        let Self { environment, instances, .. } = self;
         environment.count_event(match phase {
             _ if instances.values().any(Instance::is_frozen) => "host failures in a pause",
             Some(MovePhase::Starting) => "host failures before a grant",
@@ -72,7 +80,12 @@ impl World {
         let own_instances =
             instances.values().filter(|it| it.launch.service_id == service.service_id);
         let hosts: Vec<_> = own_instances.map(|it| it.launch.host.clone()).collect();
-        let host = &hosts[environment.draw_index(hosts.len())];
+        hosts[environment.draw_index(hosts.len())].clone()
+    }
+
+    fn fail_host_during_move(&mut self, service: &Service, mode: MoveMode) {
+        let host = &self.advance_move_randomly(service, mode);
+        let Self { environment, agents, instances, .. } = self;
         let (kind, until_ms) = (environment.draw_index(4), environment.now_ms + FAULT_DURATION_MS);
         let health = match kind {
             0 => Health {

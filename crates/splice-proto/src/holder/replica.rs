@@ -90,12 +90,12 @@ impl<T> Holder<T> {
     }
 
     /// Restarts the timeouts of all links, for a driver that reads none while it waits for its
-    /// replica. Returns the links that need a keepalive. Those include links whose `Attach` is still
-    /// unread, because their gateways would otherwise report the holder as silent.
+    /// replica. Returns all links, because each needs a keepalive: a gateway still waits on a link whose
+    /// `Attach` is unread, or whose redirect is behind the gate.
     pub fn extend_link_timeouts(&mut self) -> Vec<LinkId> {
         self.last_expiry_check = self.now;
         self.links.iter_mut().for_each(|(_, link)| link.link.record_input(self.now));
-        self.select_links(|link| !link.is_finished)
+        self.select_links(|_| true)
     }
 }
 

@@ -10,6 +10,7 @@ use std::{
 
 use splice_api::{Directive, InstanceReport, InstanceView};
 use splice_proto::{
+    holder::MoveFailure,
     id::Epoch,
     route::{Grant, Placement},
 };
@@ -68,8 +69,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
             || self.replication.is_in_sync && (is_readdress || self.can_checkpoint_in_move())
     }
 
-    /// Gives up the replica if the service would take the end of a checkpoint for the abort of its move.
-    pub(super) fn check_move_hooks(&mut self, driver: &mut impl Driver) {
+    /// Refuses the move to `epoch` if the service would take the end of a checkpoint for its abort. A
+    /// move that is forced, or that control has granted without a next replica, drops the replica instead.
+    pub(super) fn check_move_hooks(&mut self, epoch: Epoch, driver: &mut impl Driver) {
         let hooks = &self.context.hooks;
         if self.source.is_some()
             && self.replication.replicator.is_some()
@@ -77,7 +79,12 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && !hooks.has_default_handle_prepare
             && !self.context.options.checkpoints_during_moves
         {
-            self.fail_replication(TransferError::MoveHooks, driver);
+            if self.context.is_move_forced() || self.move_protection.next_replica.is_none() {
+                self.fail_replication(TransferError::MoveHooks, driver);
+            } else {
+                let failure = MoveFailure::Refused(TransferError::MoveHooks.to_string());
+                self.context.holder.abort_move(epoch, failure);
+            }
         }
     }
 

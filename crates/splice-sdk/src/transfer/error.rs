@@ -48,7 +48,13 @@ pub(crate) enum TransferError {
     #[error("the replica has discarded its checkpoint")]
     ReplicaReleased,
     #[error(
-        "the service's hooks allow no checkpoint during a move; see Options::checkpoints_during_moves"
+        "the service's parts take {duration:.1?} to serialize, and clients would wait that long for the \
+         target's replica; the limit is {limit:?}, so raise the freeze timeout or force the move"
+    )]
+    SlowParts { duration: Duration, limit: Duration },
+    #[error(
+        "the service's hooks allow no checkpoint during a move; set \
+         Options::checkpoints_during_moves, or force the move to give up the replica"
     )]
     MoveHooks,
     #[error("no checkpoint was complete at the promotion")]

@@ -25,6 +25,8 @@ pub(crate) struct ReplicaMonitor {
     path_state: PathState,
     /// The replica has acknowledged a checkpoint.
     has_committed: bool,
+    /// All output waits for the first checkpoint, as after a move.
+    is_gated: bool,
     /// The size of the unacknowledged checkpoints. None of them is empty.
     unacknowledged_bytes: u64,
     /// How long the replica has answered probes while its connection made no progress.
@@ -44,9 +46,10 @@ enum PathState {
 }
 
 impl ReplicaMonitor {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(is_gated: bool, now: Instant) -> Self {
         Self {
-            detector: FailureDetector::new(now + IDLE_MARGIN),
+            detector: FailureDetector::new(if is_gated { now } else { now + IDLE_MARGIN }),
+            is_gated,
             path_state: PathState::Unopened,
             has_committed: false,
             unacknowledged_bytes: 0,
@@ -150,6 +153,7 @@ impl ReplicaMonitor {
         let storage_duration =
             Duration::from_millis(self.unacknowledged_bytes / STORED_BYTES_PER_MS);
         match (self.unacknowledged_bytes, self.has_committed) {
+            (_, false) if self.is_gated => storage_duration,
             (0, _) => IDLE_MARGIN,
             (_, false) => FIRST_CHECKPOINT_MARGIN + storage_duration,
             (_, true) => storage_duration,
@@ -162,7 +166,7 @@ fn first_probe_waits_for_the_storage_of_unacknowledged_bytes() {
     let (now, mut peak_delay) = (Instant::now(), PeakDelay::default());
     let get_margin_ms =
         |it: &ReplicaMonitor| (it.detector.next_deadline(Duration::ZERO) - now).as_millis();
-    let mut monitor = ReplicaMonitor::new(now);
+    let mut monitor = ReplicaMonitor::new(false, now);
     monitor.handle_checkpoint(250_000_000, now);
     assert_eq!(get_margin_ms(&monitor), 3_500);
     for (unacknowledged_bytes, expected_ms) in [(250_000_000, 2_500), (4_096, 0), (0, 3_000)] {

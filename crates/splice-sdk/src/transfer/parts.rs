@@ -10,8 +10,10 @@ use rustc_hash::FxHashSet;
 
 use super::{
     Result,
+    copy_estimate::CopyEstimate,
     queue_probe::QueueProbe,
     record::{Kind, RecordWriter},
+    relayed_parts::RelayedParts,
     rounds::Rounds,
     source::read_service_state,
 };
@@ -22,6 +24,9 @@ pub(crate) const SLICE_BYTES: usize = 128 * 1024;
 
 /// Bounds a slice whose parts are slow to serialize.
 const SLICE_DURATION: Duration = Duration::from_micros(300);
+
+/// The same while all output waits for the copy, so that only keepalives need a turn.
+const GATED_SLICE_DURATION: Duration = Duration::from_millis(20);
 
 /// A slice takes the parts that are due this soon, which saves wake-ups on both hosts.
 const PACING_QUANTUM: Duration = Duration::from_millis(5);
@@ -45,6 +50,12 @@ pub(crate) struct PartCopier {
     rounds: Rounds,
     /// The rounds of [`Context::copy_part`](crate::Context::copy_part), which come first.
     pub(crate) external_rounds: Rounds,
+    /// The start of a slice of `external_rounds`, and `external_part_count` at that time.
+    external_slice_start: Option<(Instant, u64)>,
+    pub(super) external_part_count: u64,
+    /// The receiver's parts from a move, until its first checkpoint.
+    pub(super) relayed_parts: Option<RelayedParts>,
+    pub(super) estimate: CopyEstimate,
     phase: RoundPhase,
     part_buffer: Vec<u8>,
     rate_limiter: RateLimiter,
@@ -106,6 +117,10 @@ impl PartCopier {
             dirty_keys: keys.iter().copied().collect(),
             rounds,
             external_rounds: Rounds::default(),
+            external_slice_start: None,
+            external_part_count: 0,
+            relayed_parts: None,
+            estimate: CopyEstimate::default(),
             dirty_queue: keys.into(),
             phase: RoundPhase::Copying,
             part_buffer: Vec::new(),
@@ -166,6 +181,7 @@ impl PartCopier {
         if self.phase == RoundPhase::Synced {
             self.start_round();
         }
+        let mut has_copied = false;
         while !self.rounds.is_round_complete() {
             let is_early = self.rate_limiter.due_time > Some(now + PACING_QUANTUM);
             self.rate_limiter.has_delayed |= is_early;
@@ -173,18 +189,78 @@ impl PartCopier {
                 || writer.backlog_bytes() >= SLICE_BYTES
                 || read_clock() - now > SLICE_DURATION
             {
-                self.queue_probe.send_if_due(writer, now);
-                return Ok(());
+                break;
             }
-            self.copy_next_part(service, writer)?;
+            has_copied |= self.copy_next_part(service, writer)?;
             self.rate_limiter.record_part(self.part_buffer.len(), now);
             self.rounds.record_part();
         }
-        if !self.queue_probe.is_unanswered() {
+        if has_copied {
+            self.estimate.record_slice(read_clock() - now);
+        }
+        if !self.rounds.is_round_complete() {
+            self.queue_probe.send_if_due(writer, now);
+        } else if !self.queue_probe.is_unanswered() {
+            self.estimate.end_round();
             writer.push(Kind::Sync, 0, &[]);
             self.phase = RoundPhase::AwaitingSync { send_time: now };
         }
         Ok(())
+    }
+
+    /// Copies a slice of the first round without pacing or `Sync`, for which held output would wait
+    /// too. Returns whether that round is complete.
+    pub(super) fn copy_gated_slice(
+        &mut self,
+        service: &mut impl Service,
+        writer: &mut RecordWriter,
+        read_clock: impl Fn() -> Instant,
+    ) -> Result<bool> {
+        let deadline = read_clock() + GATED_SLICE_DURATION;
+        while !self.rounds.is_round_complete() {
+            if writer.backlog_bytes() >= SLICE_BYTES || read_clock() > deadline {
+                return Ok(false);
+            }
+            self.copy_next_part(service, writer)?;
+            self.rounds.record_part();
+        }
+        Ok(true)
+    }
+
+    /// Writes a part that the service has serialized on its own.
+    pub(crate) fn copy_external_part(
+        &mut self,
+        key: u64,
+        part: Option<&[u8]>,
+        writer: &mut RecordWriter,
+    ) {
+        self.external_rounds.record_part();
+        self.external_part_count += 1;
+        push_part(writer, key, part, &mut self.relayed_parts);
+    }
+
+    pub(crate) fn start_external_slice(&mut self, now: Instant) {
+        self.external_slice_start = Some((now, self.external_part_count));
+    }
+
+    /// Returns whether further slices would not shorten the pause.
+    pub(crate) fn end_external_slice(&mut self, dirty_count: u64, now: Instant) -> bool {
+        if let Some((start_time, part_count)) = self.external_slice_start.take()
+            && part_count < self.external_part_count
+        {
+            self.estimate.record_slice(now - start_time);
+        }
+        if self.external_rounds.record_slice(dirty_count) {
+            self.estimate.end_round();
+        }
+        self.external_rounds.has_converged()
+    }
+
+    /// Removes the relayed parts that the service no longer has. Call it once every part is copied.
+    pub(super) fn remove_unused_relayed_parts(&mut self, writer: &mut RecordWriter) {
+        let keys =
+            self.relayed_parts.take().into_iter().flat_map(RelayedParts::into_uncompared_keys);
+        keys.for_each(|key| writer.push(Kind::PartRemoved, key, &[]));
     }
 
     pub(crate) fn handle_synced(&mut self, now: Instant) {
@@ -210,7 +286,7 @@ impl PartCopier {
         self.dirty_keys.remove(&key);
         self.part_buffer.clear();
         let exists = read_service_state(|| service.snapshot_part(key, &mut self.part_buffer))?;
-        push_part(writer, key, exists.then_some(&self.part_buffer));
+        push_part(writer, key, exists.then_some(&self.part_buffer), &mut self.relayed_parts);
         Ok(true)
     }
 
@@ -220,7 +296,16 @@ impl PartCopier {
     }
 }
 
-pub(crate) fn push_part(writer: &mut RecordWriter, key: u64, part: Option<&[u8]>) {
+/// Writes `part`, unless it is among `relayed_parts`.
+fn push_part(
+    writer: &mut RecordWriter,
+    key: u64,
+    part: Option<&[u8]>,
+    relayed_parts: &mut Option<RelayedParts>,
+) {
+    if relayed_parts.as_mut().is_some_and(|parts| parts.compare_part(key, part)) {
+        return;
+    }
     match part {
         Some(payload) => writer.push(Kind::Part, key, payload),
         None => writer.push(Kind::PartRemoved, key, &[]),

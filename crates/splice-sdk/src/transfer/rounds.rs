@@ -15,12 +15,15 @@ impl Rounds {
     }
 
     /// Follows a service that tracks its own parts, and reports `dirty_count` after each slice.
-    pub(crate) fn record_slice(&mut self, dirty_count: u64) {
+    /// Returns whether the slice ends a round.
+    pub(super) fn record_slice(&mut self, dirty_count: u64) -> bool {
         self.part_count.get_or_insert(self.copied_count.saturating_add(dirty_count));
-        if dirty_count == 0 || self.is_round_complete() {
+        let is_round_end = dirty_count == 0 || self.is_round_complete();
+        if is_round_end {
             self.end_round(dirty_count, false);
             self.start_round(dirty_count);
         }
+        is_round_end
     }
 
     /// Returns whether further rounds no longer shorten the pause.

@@ -128,13 +128,13 @@ impl Process {
         incarnation: Incarnation,
         environment: &Environment,
     ) -> GatewayHeartbeat {
+        let (silent_services, holder_silences_ms) =
+            self.services.measure_silences(self.settings.ping_interval, environment.now());
         let heartbeat = GatewayHeartbeat {
             incarnation,
             applied_version: self.get_status().applied_version,
-            holder_silences_ms: self
-                .services
-                .measure_silences(self.settings.ping_interval, environment.now())
-                .1,
+            silent_services,
+            holder_silences_ms,
             reachable_suspects: self
                 .services
                 .list_reachable_suspects(self.settings.ping_interval, environment.now()),
