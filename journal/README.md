@@ -65,6 +65,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Routing QUIC packets to workers and gateways](quic-routing.md)
 - [QUIC input: delivery before the end, and limits on its cost](quic-input.md)
 - [Bounding QUIC memory](quic-memory.md)
+- [Patching quinn during the build](quinn-patches.md)
 - [Resets of QUIC clients on a lossy path](quic-resets.md)
 - [The QUIC fixes of 0.4.0 in Chromium](quic-chromium.md)
 - [When a draining gateway may exit](quic-shutdown.md)

@@ -40,7 +40,7 @@ waits for the service, and the connection is closed only if none does.
 
 Two parts are not exact. The count of unread fragments falls by two per byte read, so a client that
 also uploads in order can hide index entries; quinn limits those to 2,048 per stream. The index's
-spare capacity is not counted.
+spare capacity is not counted. [A patch of quinn](quinn-patches.md) later made both exact.
 
 ## CPU time
 

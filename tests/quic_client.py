@@ -163,8 +163,11 @@ class QuicClient:
         number = self.quic._packet_number
         self.quic._packet_number += 1
         self.quic._spaces[Epoch.ONE_RTT].largest_sent_packet = number
-        header = b"\x41" + self.quic._peer_cid.cid + (number % 65536).to_bytes(2)
-        self.socket.send(self.quic._cryptos[Epoch.ONE_RTT].encrypt_packet(header, frames, number))
+        # The gateway updates its keys after a random number of packets.
+        crypto = self.quic._cryptos[Epoch.ONE_RTT]
+        first_byte = bytes([0x41 | crypto.key_phase << 2])
+        header = first_byte + self.quic._peer_cid.cid + (number % 65536).to_bytes(2)
+        self.socket.send(crypto.encrypt_packet(header, frames, number))
 
     def upload_and_close(self, stream_id: int, data: bytes, has_fin: bool = True) -> None:
         """Send `data`, and close the connection cleanly once the gateway has acknowledged it."""

@@ -119,6 +119,27 @@ def test_paused_streams_leave_credit_for_a_slow_one(connect: Connect, upload_cou
         wait_for_event(client, observer_id, "input 700000")
 
 
+@pytest.mark.parametrize("are_simultaneous", [True, False], ids=["simultaneous", "successive"])
+def test_many_paused_streams_leave_credit_for_another(
+    connect: Connect, are_simultaneous: bool
+) -> None:
+    client = connect()
+    start_observer(client, should_pause=True)
+
+    def wait_for_flow_control() -> None:
+        sent_len = -1
+        while sent_len != (sent_len := client.quic._remote_max_data_used):
+            client.run_for(0.5 if are_simultaneous else 0.05)
+
+    # With a whole window each, 16 streams would take all of the connection's 8 MiB.
+    for _ in range(40):
+        start_upload(client, 2 * STREAM_WINDOW)
+        if not are_simultaneous:
+            wait_for_flow_control()
+    wait_for_flow_control()
+    exchange_request(client, padding_len=100_000)
+
+
 def test_downloads_share_their_connection(connect: Connect) -> None:
     observer, client, size, download_count = connect(), connect(), 1_000_000, 4
     send_commands(client, *[f"open_unidirectional {size}"] * download_count)

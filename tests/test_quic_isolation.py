@@ -69,14 +69,12 @@ def test_small_packets_for_a_paused_stream_wait_at_the_memory_limit(cluster: Clu
     initial_drop_count = count_dropped_packets(cluster)
     while count_dropped_packets(cluster) == initial_drop_count:
         assert byte_count < 200_000
-        for _ in range(10):
+        for _ in range(25):
             # aioquic later sends the same bytes again, as a retransmission would.
-            offsets = range(byte_count, byte_count + 100)
-            header = bytes([0x0E, upload_id])
-            client.send_frames(
-                b"".join(header + encode_uint_var(offset) + b"\x01x" for offset in offsets)
-            )
-            byte_count += len(offsets)
+            header = bytes([0x0E, upload_id]) + encode_uint_var(byte_count) + encode_uint_var(40)
+            # Each frame retains its whole packet, of which quinn's compaction sees no padding.
+            client.send_frames((header + b"x" * 40).ljust(1100, b"\0"))
+            byte_count += 40
         client.run_for(0.02)
     client.quic.send_stream_data(upload_id, b"x" * byte_count, end_stream=True)
     send_commands(observer, "resume")

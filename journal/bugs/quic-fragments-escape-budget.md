@@ -24,4 +24,4 @@ It was undone for two reasons.
 **Open.** Counting each fragment until its stream is read past it, or taking off one for each chunk read, charges for entries that quinn has merged, and so would close healthy clients. Neither was built.
 A fix needs the index's size from quinn, as does [bug-quic-reassembly-capacity](quic-reassembly-capacity.md).
 
-**Test.** `tests/known_bugs/scripts/quic_fragments_escape_budget.py`, which is expected to fail.
+**Later fix.** [A patch of quinn](../quinn-patches.md), tested in `tests/test_quic_memory.py`.

@@ -25,4 +25,4 @@ These were rejected after reading quinn-proto 0.11.19, the newest release, and n
 | Read a paused stream into another buffer | Each read grants the stream more credit. |
 | Stop a paused stream at the limit | Backpressure would lose data. |
 
-**Test.** `tests/known_bugs/scripts/many_paused_quic_streams_block_connection.py`, expected to fail.
+**Later fix.** [A patch of quinn](../quinn-patches.md), tested by `test_many_paused_streams_leave_credit_for_another`.

@@ -10,4 +10,4 @@ one client grew the heap of release 0.3.0 by 18 MiB, and three grew a debug buil
 Charging each stream's peak was not built, because the peaks of a healthy client on a lossy path add up, and only a close would free them.
 A fix needs a quinn that shrinks the heap after a read.
 
-**Test.** `tests/known_bugs/scripts/quic_reassembly_capacity_escapes_budget.py`, which is expected to fail.
+**Later fix.** [A patch of quinn](../quinn-patches.md), tested in `tests/test_quic_memory.py`.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, unix::SourceFd};
-use quinn_proto::Transmit;
+pub use quinn_proto::{EcnCodepoint as TransmitEcn, Transmit};
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 

@@ -257,7 +257,8 @@ impl QuicDriver {
         let (listener, client_address) = (attempt.listener.clone(), attempt.path.client_address);
         match self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config)) {
             Ok((ConnectionHandle(index), mut quic)) => {
-                let mut flow_control = FlowControl::new(&self.resources.buffer_pool, now);
+                let mut flow_control =
+                    FlowControl::new(&mut quic, &self.resources.buffer_pool, now);
                 let is_webtransport = attempt.destination.scheme == Scheme::WebTransport;
                 if is_webtransport {
                     // Streams that precede its request are not read yet.

@@ -6,12 +6,12 @@ use libc::{
     BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_IND, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC,
     BPF_MOD, BPF_RET, BPF_TAX,
 };
-use quinn_proto::{EcnCodepoint, Transmit};
+use quinn_proto::EcnCodepoint;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket};
 use splice_gateway_core::{Counter, Permit};
 use splice_io::socket::attach_steering_program;
-use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
+use splice_io::udp::{QuicSocket, ReceiveBatch, Transmit, create_udp_socket};
 
 use super::connection_id::{
     CONNECTION_ID_LEN, LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, RETRY_ID_LEN, SHORT_HEADER_ID_OFFSET,

@@ -71,7 +71,7 @@ use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
 pub(crate) use resources::QuicResources;
 use retry_pacer::RetryPacer;
 use router::Router;
-use send_queue::SendQueue;
+use send_queue::{SendQueue, convert_transmit};
 use settings::Settings;
 use slotmap::SlotMap;
 pub(crate) use sockets::Sockets;
@@ -404,6 +404,7 @@ impl QuicDriver {
                     (contents, transmit.size) =
                         (&contents[queued_len..], transmit.size - queued_len);
                 }
+                let transmit = convert_transmit(&transmit);
                 if transmit.size > 0 && !self.send_queue.try_push(index, &transmit, contents) {
                     let metrics = &self.resources.recorder.metrics;
                     entry.listener.send(self.worker_index, &transmit, contents, metrics);
@@ -436,7 +437,7 @@ impl QuicDriver {
     fn send_transmit(&mut self, listener: &Listener, transmit: &Transmit) {
         listener.send(
             self.worker_index,
-            transmit,
+            &convert_transmit(transmit),
             &self.send_buffer,
             &self.resources.recorder.metrics,
         );

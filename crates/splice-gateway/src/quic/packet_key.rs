@@ -10,8 +10,6 @@ use super::{connection_id::has_long_header, frame_scan::FrameScan, input_limits:
 
 /// Of every cipher suite that QUIC version 1 allows (RFC 9001 section 5.3).
 const TAG_LEN: usize = 16;
-/// quinn merges a shorter fragment with its neighbours, whatever its packet's length.
-const MIN_UNMERGED_FRAGMENT_LEN: usize = 128;
 
 thread_local! {
     /// quinn passes a key nothing that identifies the connection.
@@ -21,7 +19,6 @@ thread_local! {
 #[derive(Default)]
 struct PacketState {
     should_drop_data: bool,
-    should_merge_fragments: bool,
     scan: FrameScan,
 }
 
@@ -37,32 +34,12 @@ pub(super) fn scan_decrypted_packets(
     limits: &InputLimits,
     handle_datagram: impl FnOnce(),
 ) -> (FrameScan, bool) {
-    CURRENT_PACKET.set(PacketState {
-        should_drop_data: limits.is_memory_full,
-        should_merge_fragments: limits.is_window_enlarged,
-        scan: FrameScan::default(),
-    });
+    CURRENT_PACKET
+        .set(PacketState { should_drop_data: limits.is_memory_full, scan: FrameScan::default() });
     handle_datagram();
     let state = CURRENT_PACKET.take();
     let is_accepted = state.is_accepted();
     (state.scan, is_accepted)
-}
-
-/// Returns the payload length from which quinn merges a fragment of `fragment_len` bytes.
-///
-/// quinn fails a connection whose stream has over 1,024 unread fragments after a merge, even
-/// without a gap. It does not merge a fragment that fills five sixths of its packet's payload.
-pub(super) fn compute_padded_len(fragment_len: usize) -> usize {
-    if fragment_len < MIN_UNMERGED_FRAGMENT_LEN { fragment_len } else { fragment_len * 6 / 5 + 1 }
-}
-
-/// Prepends `PADDING` frames up to `padded_len`, within the buffer that the memory limit counts.
-fn pad_payload(payload: &mut BytesMut, padded_len: usize) {
-    let len = payload.len();
-    if let padding_len @ 1.. = padded_len.min(payload.capacity()).saturating_sub(len) {
-        payload.resize(len + padding_len, 0);
-        payload.rotate_right(padding_len);
-    }
 }
 
 pub(super) struct ScanningPacketKey<K>(pub(super) K);
@@ -88,9 +65,6 @@ impl<K: Borrow<Box<dyn rustls::quic::PacketKey>> + Send + Sync> PacketKey for Sc
         CURRENT_PACKET.with_borrow_mut(|state| {
             let trimmed_len = state.scan.scan_payload(payload);
             payload.truncate(trimmed_len);
-            if state.should_merge_fragments {
-                pad_payload(payload, compute_padded_len(state.scan.max_short_fragment_len));
-            }
             state.is_accepted().then_some(()).ok_or(CryptoError)
         })
     }

@@ -3,8 +3,6 @@
 
 use bytes::BytesMut;
 
-use super::packet_key::compute_padded_len;
-
 const POOLED_LENS: std::ops::RangeInclusive<usize> = 1024..=1472;
 /// Exceeds the number of packets that wait for one relay to the tunnel.
 const MAX_BUFFER_COUNT: usize = 48;
@@ -32,11 +30,10 @@ impl PacketPool {
     pub(super) fn copy_packet(&mut self, packet: &[u8]) -> (BytesMut, PacketHandle) {
         let mut buffer = match POOLED_LENS.contains(&packet.len()) {
             true => self.0.pop().unwrap_or_else(|| BytesMut::with_capacity(*POOLED_LENS.end())),
-            false => BytesMut::with_capacity(compute_padded_len(packet.len())),
+            false => BytesMut::with_capacity(packet.len()),
         };
         let memory_bytes = buffer.capacity() + BUFFER_OVERHEAD;
         buffer.extend_from_slice(packet);
-        // The packet keeps the spare capacity, for its padding.
         let handle = PacketHandle { buffer: buffer.split_off(buffer.capacity()), memory_bytes };
         (buffer, handle)
     }

@@ -3,14 +3,20 @@
 
 use std::sync::Arc;
 
-use quinn_proto::Transmit;
-use splice_io::udp::QuicSocket;
+use splice_io::udp::{QuicSocket, Transmit, TransmitEcn};
 
 use super::table::ClientTable;
 use crate::metrics::Metrics;
 
 /// Bounds the delay of the first queued packet.
 const MAX_TRANSMIT_COUNT: usize = 32;
+
+/// Converts to the type of the unpatched quinn, which the sockets share with the benchmark's clients.
+pub(super) fn convert_transmit(transmit: &quinn_proto::Transmit) -> Transmit {
+    let quinn_proto::Transmit { destination, ecn, size, segment_size, src_ip } = *transmit;
+    let ecn = ecn.and_then(|ecn| TransmitEcn::from_bits(ecn as u8));
+    Transmit { destination, ecn, size, segment_size, src_ip }
+}
 
 #[derive(Default)]
 pub(super) struct SendQueue {

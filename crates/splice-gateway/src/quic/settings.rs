@@ -6,13 +6,8 @@ use aws_lc_rs::{hkdf, hmac};
 use quinn_proto::{Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarInt};
 
 use super::{
-    QUIC_VERSION,
-    congestion::HookedCubicFactory,
-    connection_id::IdCodec,
-    hmac_key::HmacKey,
-    tls::TlsConfig,
-    window::{BASE_WINDOW, STREAM_WINDOW},
-    withheld_credit::INITIAL_CREDIT,
+    QUIC_VERSION, congestion::HookedCubicFactory, connection_id::IdCodec, hmac_key::HmacKey,
+    tls::TlsConfig, window::BASE_WINDOW, withheld_credit::INITIAL_CREDIT,
 };
 use crate::{
     config::Config,
@@ -126,7 +121,7 @@ pub(super) fn build_transport_config(config: &Config) -> TransportConfig {
         .max_concurrent_uni_streams(
             config.quic.max_unidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
         )
-        .stream_receive_window(VarInt::from_u32(STREAM_WINDOW as u32))
+        .stream_receive_window(VarInt::from_u32(BASE_WINDOW as u32))
         .receive_window(VarInt::from_u32(INITIAL_CREDIT as u32))
         .send_window(BASE_WINDOW as u64)
         .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_LEN))

@@ -5,14 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use quinn_proto::{Connection, VarInt};
+use quinn_proto::{Connection, StreamWindowLimits, VarInt};
 use splice_proto::budget::{Pool, Reservation};
 
 use super::withheld_credit::WithheldCredit;
 
-/// The window that every connection has in each direction without drawing on the pool.
+/// The window that every connection has in each direction without drawing on the pool. It is also
+/// the initial receive window of each stream.
 pub(super) const BASE_WINDOW: usize = 32 * 1024;
-/// quinn cannot change a stream's window, so the connection's window is the effective limit.
+/// The largest receive window of one stream, and of a connection without blocked streams.
 pub(super) const STREAM_WINDOW: usize = 512 * 1024;
 /// With blocked streams, a window grows to this, or to a quarter of the pool if that is more.
 const MAX_WINDOW: usize = 4 * STREAM_WINDOW;
@@ -36,8 +37,13 @@ pub(super) struct FlowControl {
 }
 
 impl FlowControl {
-    pub(super) fn new(pool: &Pool, now: Instant) -> Self {
+    pub(super) fn new(quic: &mut Connection, pool: &Pool, now: Instant) -> Self {
         let [receive_window, send_window] = [(); 2].map(|()| Window::new(pool, now));
+        // The other half of the connection's window remains for streams at their initial size.
+        quic.set_stream_window_limits(StreamWindowLimits {
+            max_window: STREAM_WINDOW as u32,
+            max_unread_bytes: receive_window.max_size / 2,
+        });
         let withheld_credit = WithheldCredit::new(now);
         Self {
             receive_window,

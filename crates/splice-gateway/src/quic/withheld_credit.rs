@@ -103,7 +103,7 @@ mod tests {
     fn busy_client_can_announce_a_new_address_throughout_a_pause() {
         for (message_len, interval_ms) in [(32, 10), (64, 50), (256, 20)] {
             let ([mut client, mut server], mut now) = complete_handshake();
-            let mut flow_control = FlowControl::new(&Pool::new(0), now);
+            let mut flow_control = FlowControl::new(server.get_connection(), &Pool::new(0), now);
             let id = client.get_connection().streams().open(Dir::Bi).unwrap();
             let pause_start = now + Duration::from_secs(3);
             while now < pause_start + Duration::from_secs(12) {
