@@ -6,7 +6,7 @@ mod relay;
 use std::{
     collections::{BTreeMap, HashSet, VecDeque},
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
     path::PathBuf,
     time::Duration,
 };
@@ -22,6 +22,8 @@ use crate::{
     directory::{DataDirectory, create_private_directory},
 };
 
+/// A rotation keeps the end of a longer line.
+const MAX_DROPPED_FRAGMENT_BYTES: usize = 64 << 10;
 const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How much of the log an exit report quotes.
 const TAIL_BYTES: usize = 400;
@@ -115,16 +117,22 @@ impl InstanceLog {
         }
     }
 
-    /// Copies the last `limit_bytes` to the rotated file. Truncates the log even if that fails.
+    /// Copies the whole lines of the last `limit_bytes` to the rotated file. Truncates the log even
+    /// if that fails.
     fn rotate(&self, limit_bytes: u64) -> io::Result<()> {
         let _guard = ROTATION_LOCK.lock();
         let log_file = self.open_for_append()?;
         relay::lock_log(&log_file, relay::LOCK_TIMEOUT);
-        let mut tail = self.open_tail(limit_bytes)?;
+        // The further byte is the line end before the first line, if that is whole.
+        let tail = self.open_tail(limit_bytes.saturating_add(1))?;
+        let mut tail = BufReader::with_capacity(MAX_DROPPED_FRAGMENT_BYTES, tail);
+        let line_end = tail.fill_buf()?.iter().position(|&byte| byte == b'\n');
+        tail.consume(line_end.unwrap_or(0) + 1);
         let copied = File::create(self.rotated_path())
             .and_then(|mut rotated| io::copy(&mut tail, &mut rotated));
         log_file.set_len(0).and(log_file.unlock())?;
-        let base_offset = self.read_base_offset() + tail.into_inner().stream_position()?;
+        let base_offset =
+            self.read_base_offset() + tail.into_inner().into_inner().stream_position()?;
         copied.and(fs::write(self.offset_path(), base_offset.to_string()))
     }
 
@@ -155,14 +163,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rotation_keeps_the_tail_and_the_open_descriptor() {
+    fn rotation_keeps_whole_lines_and_the_open_descriptor() {
         let directory = tempfile::tempdir().unwrap();
         let log = InstanceLog(directory.path().join("a.log"));
         let mut output = log.open_for_append().unwrap();
-        output.write_all(b"0123456789").unwrap();
-        log.rotate(4).unwrap();
+        output.write_all(b"012345\n78\n").unwrap();
+        log.rotate(6).unwrap();
         output.write_all(b"next\nline\n").unwrap();
-        assert_eq!(fs::read(log.rotated_path()).unwrap(), b"6789");
+        assert_eq!(fs::read(log.rotated_path()).unwrap(), b"78\n");
         assert_eq!(log.read_tail(&BTreeMap::new()).unwrap(), "next line");
     }
 
