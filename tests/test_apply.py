@@ -48,6 +48,18 @@ services:
     assert read_variables(cluster, "applied") == {"APP_KEY=secret-new", "APP_NEW=secret-two"}
 
 
+def test_apply_and_template_warn_of_an_ignored_parameter(cluster: Cluster, tmp_path: Path) -> None:
+    ignored_url = f"tcp://0.0.0.0:{cluster.allocate_port()}?server_name=admin.test"
+    listen = [ignored_url, f"tls://0.0.0.0:{cluster.allocate_port()}?server_name=admin.test"]
+    manifest = tmp_path / "services.json"
+    manifest.write_text(json.dumps({"services": [{"name": "warned", "listen": listen}]}))
+    [warning] = cluster.run_command("apply", "-f", str(manifest), "--dry-run").stderr.splitlines()
+    assert f"server_name is ignored in {ignored_url}" in warning
+    url = f"--listen=ws://0.0.0.0:{cluster.allocate_port()}/{{name}}?alpn=h2"
+    result = cluster.run_command("template", "set", "warned", url, "--", "true")
+    assert "alpn is ignored" in result.stderr
+
+
 def test_apply_waits_no_longer_for_a_broken_command(cluster: Cluster, tmp_path: Path) -> None:
     listen = [f"tcp://0.0.0.0:{cluster.allocate_port()}"]
     service = {"name": "broken", "listen": listen, "command": ["no-such-program"]}

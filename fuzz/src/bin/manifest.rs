@@ -1,6 +1,9 @@
 //! The service files of `splice apply`. A byte order mark must not change the result.
 #![no_main]
 
+#[allow(dead_code)]
+#[path = "../../../crates/splice-cli/src/operator/listen_url.rs"]
+mod listen_url;
 #[path = "../../../crates/splice-cli/src/operator/manifest.rs"]
 mod manifest;
 

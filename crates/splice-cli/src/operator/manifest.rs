@@ -7,9 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use splice_api::ServiceSpec;
 use walkdir::WalkDir;
+
+use super::listen_url::warn_of_ignored_parameters;
 
 /// The limit of an API request.
 const MAX_FILE_BYTES: usize = 8 << 20;
@@ -19,8 +21,15 @@ const EXTENSIONS: [&str; 4] = ["json", "toml", "yaml", "yml"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Manifest {
-    services: Vec<ServiceSpec>,
+struct Manifest<Service> {
+    services: Vec<Service>,
+}
+
+/// A service's URLs as they are written.
+#[derive(Deserialize)]
+struct ListenTexts {
+    #[serde(default)]
+    listen: Vec<String>,
 }
 
 /// Reads a file, each manifest below a directory, or for `-` the standard input.
@@ -71,8 +80,11 @@ fn read_manifest(path: &Path) -> Result<Vec<ServiceSpec>> {
         if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
     let text = io::read_to_string(input.take(MAX_FILE_BYTES as u64 + 1))?;
     ensure!(text.len() <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes");
-    let mut specs =
-        if has_extension(path, "toml") { parse_toml(&text)? } else { parse_yaml(&text)? };
+    let mut specs: Vec<ServiceSpec> = parse_services(path, &text)?;
+    if text.contains('?') {
+        let services: Vec<ListenTexts> = parse_services(path, &text)?;
+        services.iter().flat_map(|it| &it.listen).for_each(|url| warn_of_ignored_parameters(url));
+    }
     let file = resolve_parent_components(&std::path::absolute(path)?)?;
     let directory = file.parent().unwrap_or(&file);
     for spec in &mut specs {
@@ -101,8 +113,12 @@ fn resolve_parent_components(path: &Path) -> io::Result<PathBuf> {
     Ok(resolved)
 }
 
-fn parse_toml(text: &str) -> Result<Vec<ServiceSpec>> {
-    let manifest: Manifest = toml::from_str(text).map_err(|error| {
+fn parse_services<Service: DeserializeOwned>(path: &Path, text: &str) -> Result<Vec<Service>> {
+    if has_extension(path, "toml") { parse_toml(text) } else { parse_yaml(text) }
+}
+
+fn parse_toml<Service: DeserializeOwned>(text: &str) -> Result<Vec<Service>> {
+    let manifest: Manifest<Service> = toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
         // Such a message has the form "invalid type: VALUE, expected TYPE".
@@ -116,7 +132,7 @@ fn parse_toml(text: &str) -> Result<Vec<ServiceSpec>> {
 }
 
 /// Parses any number of YAML documents. JSON is one.
-fn parse_yaml(text: &str) -> Result<Vec<ServiceSpec>> {
+fn parse_yaml<Service: DeserializeOwned>(text: &str) -> Result<Vec<Service>> {
     // Thousands of services may share one anchor, or have a document each.
     let options = serde_saphyr::options! {
         with_snippet: false,
@@ -133,14 +149,15 @@ fn parse_yaml(text: &str) -> Result<Vec<ServiceSpec>> {
         },
         alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: MAX_YAML_EVENTS },
     };
-    let manifests: Vec<Manifest> = serde_saphyr::from_str_multiple_with_options(text, options)
-        .map_err(|error| {
-            match error.location().filter(|_| error.to_string().contains("YAML tag")) {
-                Some(location) => {
-                    anyhow!("line {}: quote a value that starts with '!'", location.line())
-                }
-                None => error.into(),
+    let manifests: Vec<Manifest<Service>> =
+        serde_saphyr::from_str_multiple_with_options(text, options).map_err(|error| match error
+            .location()
+            .filter(|_| error.to_string().contains("YAML tag"))
+        {
+            Some(location) => {
+                anyhow!("line {}: quote a value that starts with '!'", location.line())
             }
+            None => error.into(),
         })?;
     Ok(manifests.into_iter().flat_map(|manifest| manifest.services).collect())
 }

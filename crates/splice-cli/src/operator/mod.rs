@@ -8,6 +8,7 @@ mod evacuation;
 mod gateway;
 mod host;
 mod key;
+mod listen_url;
 mod logs;
 mod manifest;
 mod moves;

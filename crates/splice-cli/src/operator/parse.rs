@@ -5,9 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
-use splice_api::{
-    AddressPolicy, ApiError, ListenUrl, MoveMode, ParseListenUrlError, validate_name,
-};
+use splice_api::{AddressPolicy, ApiError, MoveMode, validate_name};
 
 const MAX_DURATION: Duration = Duration::from_secs(366 * 24 * 3_600);
 
@@ -26,18 +24,6 @@ pub fn parse_seconds(text: &str) -> Result<Duration, String> {
 pub fn parse_key_value(text: &str) -> Result<(String, String), &'static str> {
     let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
     Ok((key.to_owned(), value.to_owned()))
-}
-
-/// Warns of a parameter that the URL's scheme ignores.
-pub fn parse_listen_url(text: &str) -> Result<ListenUrl, ParseListenUrlError> {
-    let url: ListenUrl = text.parse()?;
-    for (key, value) in [("server_name", &url.server_name), ("alpn", &url.alpn)] {
-        if value.is_none() && text.contains(&format!("{key}=")) {
-            let scheme = url.scheme.as_str();
-            eprintln!("warning: {key} is ignored in {text}, because {scheme} clients send none");
-        }
-    }
-    Ok(url)
 }
 
 pub fn parse_ports(text: &str) -> anyhow::Result<[u16; 2]> {

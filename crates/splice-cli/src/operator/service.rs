@@ -14,10 +14,11 @@ use splice_proto::id::{MapVersion, MoveId};
 
 use super::{
     endpoints::{attach_endpoints, print_endpoints},
+    listen_url::parse_listen_url,
     logs::{LogArguments, print_logs},
     moves::{format_move, list_recent_moves, wait_for_move},
     output::{format_optional, format_table},
-    parse::{parse_key_value, parse_listen_url, parse_name, parse_seconds, to_milliseconds},
+    parse::{parse_key_value, parse_name, parse_seconds, to_milliseconds},
     replica::{format_replicas, wait_for_replica},
     session::{LONG_POLL_WAIT, Progress, Session},
 };

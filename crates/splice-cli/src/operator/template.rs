@@ -10,6 +10,7 @@ use splice_api::{
 };
 
 use super::{
+    listen_url::warn_of_ignored_parameters,
     output::{format_optional, format_table},
     parse::{parse_matchmaker, parse_name, parse_ports},
     service::{LaunchSettings, resolve_directory, resolve_program},
@@ -62,6 +63,7 @@ pub async fn run_command(session: &Session, command: TemplateCommand) -> Result<
         TemplateCommand::Set(arguments) => {
             let SetArguments { name, listen, ports, matchmakers, max_services, group, settings } =
                 *arguments;
+            listen.iter().for_each(|url| warn_of_ignored_parameters(url));
             let template = ServiceTemplate {
                 listen,
                 ports,
