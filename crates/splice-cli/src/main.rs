@@ -77,6 +77,7 @@ fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|it| it == splice_agent::RELAY_COMMAND) {
         return splice_agent::relay_output().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
     }
+    splice_sidecar::run_helper_if_requested();
     let arguments =
         build_parser().try_get_matches().and_then(|it| Arguments::from_arg_matches(&it));
     match run_command(arguments.unwrap_or_else(|error| exit_with_usage(&error))) {

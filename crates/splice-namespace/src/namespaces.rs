@@ -1,0 +1,204 @@
+//! The caller's handles to the namespaces.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    io,
+    net::Shutdown,
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::process::ExitStatusExt,
+    },
+    path::{Path, PathBuf},
+    process::{Child, ExitStatus},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::retry_on_intr,
+    process::{Pid, WaitId, WaitIdOptions, waitid},
+};
+use socket2::{Domain, Protocol, Socket, Type};
+
+use crate::{
+    SpawnOptions,
+    channel::{Channel, MAX_DESCRIPTOR_COUNT, expect_descriptors},
+    init::Offer,
+    spawner::{self, Request, SocketKind},
+};
+
+/// Limits the wait for a process that SIGKILL cannot end yet, such as one in a hung disk read.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Dropping it kills every process in the namespaces.
+pub struct Namespaces {
+    offer: Offer,
+    init: Channel,
+    init_pidfd: OwnedFd,
+    spawner: Child,
+    sockets: SocketFactory,
+}
+
+/// Creates sockets in the network namespace, from any thread.
+#[derive(Clone)]
+pub struct SocketFactory {
+    spawner: Arc<Mutex<SpawnerClient>>,
+    has_ipv6: bool,
+}
+
+struct SpawnerClient {
+    channel: Channel,
+    unused_sockets: HashMap<SocketKind, Vec<OwnedFd>>,
+}
+
+/// A process of [`Namespaces::spawn_process`]. Its parent is the spawner, so a `wait` in the caller
+/// sees only the events of its own tracing.
+pub struct NamespaceProcess {
+    /// The pid outside the namespaces, which is also the id of its process group.
+    pub pid: Pid,
+    pub pidfd: OwnedFd,
+    error_pipe: File,
+}
+
+impl Namespaces {
+    /// Takes the namespaces of [`PreparedNamespaces::socket`](crate::PreparedNamespaces::socket),
+    /// and adds the [network](crate::network). It fails if the kernel lacks any part.
+    pub fn join(socket: OwnedFd) -> Result<Self> {
+        let init = Channel(socket.into());
+        init.0.set_read_timeout(Some(EXIT_TIMEOUT))?;
+        let (offer, descriptors) = init.receive_reply()?;
+        let [init_pidfd, user, pid, mount] = expect_descriptors(descriptors)?;
+        let (channel, spawner) = Channel::spawn_helper(spawner::COMMAND)?;
+        let reply = channel
+            .send(&(), &[init.0.as_fd(), user.as_fd(), pid.as_fd(), mount.as_fd()])
+            .and_then(|()| channel.receive_reply());
+        let client = SpawnerClient { channel, unused_sockets: HashMap::new() };
+        let sockets = SocketFactory { spawner: Arc::new(client.into()), has_ipv6: false };
+        let mut namespaces = Self { offer, init, init_pidfd, spawner, sockets };
+        namespaces.sockets.has_ipv6 = reply?.0;
+        Ok(namespaces)
+    }
+
+    /// Returns the pid of init outside the namespaces.
+    pub fn init_pid(&self) -> i32 {
+        self.offer.init_pid
+    }
+
+    /// Returns the host's path of [`SERVICE_DIRECTORY`](crate::SERVICE_DIRECTORY), if that exists.
+    pub fn service_directory(&self) -> Option<&Path> {
+        self.offer.service_directory.as_deref()
+    }
+
+    pub fn sockets(&self) -> &SocketFactory {
+        &self.sockets
+    }
+
+    /// Returns the path inside the namespaces of the host's `path`.
+    pub fn translate_path(&self, path: &Path) -> PathBuf {
+        let directories = self.service_directory().into_iter().flat_map(|directory| {
+            [directory.to_owned()].into_iter().chain(directory.canonicalize())
+        });
+        match directories.into_iter().find_map(|directory| path.strip_prefix(directory).ok()) {
+            Some(rest) => Path::new(crate::SERVICE_DIRECTORY).join(rest).components().collect(),
+            None => path.to_owned(),
+        }
+    }
+
+    /// Starts a process, without waiting for its `execve`. With `hook_descriptor`, it runs the
+    /// [`ExecHook`](crate::ExecHook).
+    pub fn spawn_process(
+        &self,
+        options: SpawnOptions,
+        hook_descriptor: Option<BorrowedFd<'_>>,
+    ) -> Result<NamespaceProcess> {
+        let client = self.sockets.spawner.lock();
+        let (pid, descriptors) = client.call(&Request::Spawn(options), hook_descriptor)?;
+        let [pidfd, error_pipe] = expect_descriptors(descriptors)?;
+        let pid = Pid::from_raw(pid).ok_or(io::Error::other("the spawner returned pid 0"))?;
+        Ok(NamespaceProcess { pid, pidfd, error_pipe: error_pipe.into() })
+    }
+
+    /// Returns the status of `process` once it has exited, after which it must not be asked again.
+    pub fn reap_process(&self, process: &NamespaceProcess) -> Result<Option<ExitStatus>> {
+        if !wait_for_exit(&process.pidfd, Duration::ZERO) {
+            return Ok(None);
+        }
+        let client = self.sockets.spawner.lock();
+        let (status, _) = client.call(&Request::Reap, Some(process.pidfd.as_fd()))?;
+        Ok(Some(ExitStatus::from_raw(status)))
+    }
+
+    /// Kills every process in the namespaces, and waits for their end.
+    pub fn kill_processes(&mut self) {
+        let _ = self.init.0.shutdown(Shutdown::Both);
+        let _ = self.sockets.spawner.lock().channel.0.shutdown(Shutdown::Both);
+        if wait_for_exit(&self.init_pidfd, EXIT_TIMEOUT) {
+            // This fails if another process has prepared the namespaces.
+            let _ = waitid(WaitId::PidFd(self.init_pidfd.as_fd()), WaitIdOptions::EXITED);
+            let _ = self.spawner.wait();
+        }
+    }
+}
+
+impl Drop for Namespaces {
+    fn drop(&mut self) {
+        self.kill_processes();
+    }
+}
+
+impl SocketFactory {
+    pub fn has_ipv6(&self) -> bool {
+        self.has_ipv6
+    }
+
+    /// Like [`Socket::new`]. TCP sockets are fetched in batches.
+    pub fn create_socket(
+        &self,
+        domain: Domain,
+        kind: Type,
+        protocol: Option<Protocol>,
+    ) -> io::Result<Socket> {
+        let is_tcp = kind == Type::STREAM && domain != Domain::UNIX;
+        let kind = (domain.into(), kind.into(), protocol.map_or(0, i32::from));
+        let mut client = self.spawner.lock();
+        if let Some(socket) = client.unused_sockets.get_mut(&kind).and_then(Vec::pop) {
+            return Ok(socket.into());
+        }
+        let count = if is_tcp { MAX_DESCRIPTOR_COUNT } else { 1 };
+        let (errno, mut sockets) = client
+            .call(&Request::CreateSockets { kind, count }, None)
+            .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))?;
+        let socket = sockets.pop().ok_or_else(|| io::Error::from_raw_os_error(errno))?;
+        client.unused_sockets.insert(kind, sockets);
+        Ok(socket.into())
+    }
+}
+
+impl SpawnerClient {
+    fn call(
+        &self,
+        request: &Request,
+        descriptor: Option<BorrowedFd<'_>>,
+    ) -> Result<(i32, Vec<OwnedFd>)> {
+        self.channel.send(request, descriptor.as_slice())?;
+        self.channel.receive_reply()
+    }
+}
+
+impl NamespaceProcess {
+    /// Blocks until the process has executed its program, or has failed to.
+    pub fn wait_for_exec(&self) -> Result<()> {
+        let cause = io::read_to_string(&self.error_pipe)?;
+        ensure!(cause.is_empty(), cause);
+        Ok(())
+    }
+}
+
+fn wait_for_exit(pidfd: &OwnedFd, timeout: Duration) -> bool {
+    let timeout = timeout.try_into().unwrap_or_default();
+    retry_on_intr(|| poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&timeout))) == Ok(1)
+}

@@ -1,0 +1,91 @@
+//! The helper that creates sockets and processes inside the namespaces.
+//!
+//! Joining a network namespace needs a capability in the caller's own user namespace, and a process
+//! with threads cannot change that one. So the caller sends requests to this process.
+
+use std::{
+    net::Shutdown,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::net::UnixStream,
+    },
+};
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{SigSet, Signal};
+use rustix::thread::{UnshareFlags, move_into_link_name_space};
+use serde::{Deserialize, Serialize};
+use socket2::Socket;
+
+use crate::{
+    ExecHook, SpawnOptions,
+    channel::{Channel, expect_descriptors},
+    network, process, syscalls,
+};
+
+pub(crate) const COMMAND: &str = "namespace-spawner";
+
+/// The arguments of `socket`.
+pub(crate) type SocketKind = (i32, i32, i32);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The reply is an `errno`, or 0 with at least one socket.
+    CreateSockets { kind: SocketKind, count: usize },
+    /// It may have the descriptor of the [`ExecHook`].
+    Spawn(SpawnOptions),
+    /// It has the pidfd of a process that has exited.
+    Reap,
+}
+
+pub(crate) fn run_helper(exec_hook: ExecHook) -> Result<()> {
+    // A service manager signals every process of a unit, and the program must move before it ends.
+    SigSet::from_iter([Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM]).thread_block()?;
+    let channel = Channel::from_stdin()?;
+    let [init_socket, user, pid, mount] = expect_descriptors(channel.receive::<()>()?.1)?;
+    let result = join_namespaces([user, pid]);
+    let result = (channel.send_reply(result.map(|has_ipv6| (has_ipv6, Vec::new()))))
+        .and_then(|()| serve_requests(&channel, &mount, exec_hook));
+    // The caller has exited, but a wrapper script may have inherited init's socket too.
+    UnixStream::from(init_socket).shutdown(Shutdown::Both)?;
+    // Init's exit waits until every process of its namespace is reaped.
+    while rustix::process::wait(rustix::process::WaitOptions::empty()).is_ok() {}
+    result
+}
+
+/// Returns whether the network has IPv6.
+fn join_namespaces(namespaces: [OwnedFd; 2]) -> Result<bool> {
+    let settings = network::read_host_settings();
+    for namespace in namespaces {
+        move_into_link_name_space(namespace.as_fd(), None).context("cannot join a namespace")?;
+    }
+    process::create_time_namespace([0, 0]).context("cannot create a time namespace")?;
+    syscalls::unshare_namespaces(UnshareFlags::NEWNET)
+        .context("cannot create a network namespace")?;
+    network::configure_network(&settings)
+}
+
+fn serve_requests(channel: &Channel, mount_namespace: &OwnedFd, exec_hook: ExecHook) -> Result<()> {
+    loop {
+        let (request, descriptors) = channel.receive()?;
+        let descriptor = descriptors.first().map(AsFd::as_fd);
+        channel.send_reply(match request {
+            Request::CreateSockets { kind, count } => Ok(create_sockets(kind, count)),
+            Request::Spawn(options) => {
+                let hook = descriptor.map(|descriptor| (exec_hook, descriptor));
+                process::spawn_process(&options, mount_namespace.as_fd(), hook)
+            }
+            Request::Reap => (descriptor.context("the request has no pidfd"))
+                .and_then(process::reap_process)
+                .map(|status| (status, Vec::new())),
+        })?;
+    }
+}
+
+fn create_sockets((domain, kind, protocol): SocketKind, count: usize) -> (i32, Vec<OwnedFd>) {
+    let create_socket = |_| Socket::new(domain.into(), kind.into(), Some(protocol.into()));
+    match (0..count).map(|index| create_socket(index).map(OwnedFd::from)).collect() {
+        Ok(sockets) => (0, sockets),
+        Err::<_, std::io::Error>(error) => (error.raw_os_error().unwrap_or(libc::EIO), Vec::new()),
+    }
+}
