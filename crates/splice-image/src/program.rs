@@ -1,0 +1,47 @@
+//! The handle of a running process tree.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::engine::ProgramState;
+use crate::{HostRequirements, Refusal};
+
+/// Takes the arguments of `socket`, and creates the socket in the program's network namespace.
+pub type SocketFactory = Arc<dyn Fn(i32, i32, i32) -> io::Result<OwnedFd> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct ProgramOptions {
+    /// Pid 1 of the program's pid namespace, as the caller's namespace numbers it.
+    pub init_pid: i32,
+    /// The directory that the agent made for this instance, as the program names it.
+    pub working_directory: Option<PathBuf>,
+    pub create_socket: SocketFactory,
+}
+
+/// A process tree that can move. Keep it until the tree has exited: its thread answers the
+/// program's seccomp notifications, and those system calls fail without it.
+///
+/// It holds duplicates of the program's standard streams.
+#[derive(Clone)]
+pub struct Program(pub(crate) Arc<ProgramState>);
+
+impl Program {
+    /// Also returns the channel that the new process passes to [`run_exec_hook`](crate::run_exec_hook).
+    pub fn prepare(options: ProgramOptions) -> io::Result<(Self, OwnedFd)> {
+        let (state, channel) = ProgramState::prepare(options)?;
+        Ok((Self(Arc::new(state)), channel))
+    }
+
+    /// Returns every cause for which a move would be refused now. It does not stop the program,
+    /// but blocks for some microseconds per descriptor and mapping.
+    pub fn list_refusals(&self) -> Vec<Refusal> {
+        self.0.list_refusals()
+    }
+
+    /// Returns what a target must provide. It blocks for some microseconds per process.
+    pub fn get_requirements(&self) -> HostRequirements {
+        self.0.get_requirements()
+    }
+}

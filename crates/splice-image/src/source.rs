@@ -1,0 +1,102 @@
+//! The handle of a move's source side.
+
+use std::io;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::events::create_queue;
+use crate::{DetachedConnection, ImageError, Program, RelayedSocket, Waker, engine};
+
+/// The upper bound of a record's length.
+pub const MAX_RECORD_BYTES: usize = 260 << 10;
+
+/// Captures a program as records for an [`ImageTarget`](crate::ImageTarget).
+///
+/// 1. [`start`](Self::start) begins the first round, which copies the running program.
+/// 2. After each [`SourceEvent::RoundEnded`], wait until the target has applied the round. Then
+///    call [`start_round`](Self::start_round) or [`freeze`](Self::freeze).
+/// 3. After [`SourceEvent::Frozen`], call [`release`](Self::release) once the target has staged.
+///
+/// [`thaw`](Self::thaw) aborts the move at any step. So does dropping the handle, but between
+/// `freeze` and `Frozen` that loses the [`SourceEvent::Detached`] connections.
+pub struct ImageSource {
+    commands: mpsc::Sender<SourceCommand>,
+    events: mpsc::Receiver<SourceEvent>,
+}
+
+#[derive(Debug)]
+pub enum SourceEvent {
+    /// The next record. The engine waits while 32 events have not been polled.
+    Record(Bytes),
+    RoundEnded(RoundSummary),
+    /// Occurs only between `freeze` and `Frozen` or `Resumed`.
+    Detached(Vec<DetachedConnection>),
+    /// The program is stopped, and the records so far are its complete image.
+    Frozen,
+    /// The last event of an aborted move: the program runs. The error is `None` after `thaw`.
+    Resumed(Option<ImageError>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RoundSummary {
+    /// The total length of the round's records.
+    pub byte_count: u64,
+    pub duration: Duration,
+    /// Whether more rounds would not shorten the pause, which carries about `byte_count` bytes.
+    pub should_freeze: bool,
+}
+
+#[allow(dead_code, reason = "the engine for unsupported hosts reads no command")]
+pub(crate) enum SourceCommand {
+    StartRound,
+    Freeze(Vec<RelayedSocket>),
+    Thaw,
+    Release,
+}
+
+impl ImageSource {
+    pub fn start(program: &Program, waker: Waker) -> io::Result<Self> {
+        let (commands, command_receiver) = mpsc::channel();
+        let (event_sender, events) = create_queue(waker);
+        let state = program.0.clone();
+        std::thread::Builder::new().name("image-source".into()).spawn(move || {
+            if let Err(error) = engine::run_source(&state, command_receiver, &event_sender) {
+                event_sender.send(SourceEvent::Resumed(error));
+            }
+        })?;
+        Ok(Self { commands, events })
+    }
+
+    pub fn poll_event(&self) -> Option<SourceEvent> {
+        self.events.try_recv().ok()
+    }
+
+    /// Copies what has changed since the previous round, while the program runs.
+    pub fn start_round(&self) {
+        self.send_command(SourceCommand::StartRound);
+    }
+
+    /// Stops the program and sends the last differences. `sockets` lists all of the relay's TCP
+    /// connections with the program. The relay must not read, write or close them until
+    /// [`SourceEvent::Resumed`] or the release.
+    pub fn freeze(&self, sockets: Vec<RelayedSocket>) {
+        self.send_command(SourceCommand::Freeze(sockets));
+    }
+
+    /// Aborts the move. Keep polling until [`SourceEvent::Resumed`].
+    pub fn thaw(&self) {
+        self.send_command(SourceCommand::Thaw);
+    }
+
+    /// Kills the frozen program. It runs no further instruction, even if the caller exits at once.
+    pub fn release(self) {
+        self.send_command(SourceCommand::Release);
+    }
+
+    fn send_command(&self, command: SourceCommand) {
+        // If the thread has ended, its `Resumed` event is in the queue.
+        let _ = self.commands.send(command);
+    }
+}
