@@ -105,5 +105,5 @@ def test_replica_finds_no_files_of_an_earlier_holder(cluster: Cluster, departure
     cluster.run_command("service", "update", "files", "--replicas=0")
     wait_until(lambda: not is_process_running(pid), "the exit of the replica")
     cluster.run_command("service", "update", "files", "--replicas=1")
-    wait_until((previous / "extra").exists, "the replica's files to be set aside")
+    wait_until(lambda: any(directory.parent.glob("files.standby-*/extra")), "the replica's archive")
     assert (previous / "price").read_text() == "10"

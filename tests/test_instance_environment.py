@@ -81,15 +81,18 @@ def test_working_directory_is_private_and_lasts_as_long_as_the_service(cluster: 
     assert (second / "starts").read_text() == "start\n"
     (previous / "replay").touch()
     cluster.run_command("move", "first", "--to=host-2")
-    wait_until(lambda: not first.exists() and (previous / "replay").exists(), "the older files")
-    assert (previous / "starts").read_text() == "start\n"
+    wait_until(
+        lambda: [path.name for path in first.parent.glob("first.older-*/*")] == ["replay"],
+        "an older directory with only the file that the previous one lacks",
+    )
+    assert {path.name: path.read_text() for path in previous.iterdir()} == {"starts": "start\n"}
     cluster.run_command("move", "first", "--to=host-1")
 
     cluster.run_command("move", "second", "--to=host-2")
     cluster.run_command("service", "delete", "first")
     assert (create_service(cluster, "first", *command) / "starts").read_text() == "start\n"
     wait_until(lambda: not first.exists(), "the removal of the deleted service's directory")
-    wait_until(lambda: not previous.exists(), "the removal of its previous directory")
+    wait_until(lambda: not any(first.parent.glob("first.*.*")), "the removal of its archives")
     assert len(list(second.parent.glob("second.*/starts"))) == 1
 
 

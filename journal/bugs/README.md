@@ -6,6 +6,7 @@
 - [A TypeScript `handleFreeze` that never settled blocked all later moves and replicas](aborted-freeze-hook-leaks-hold.md)
 - [An agent without its data overlooked a live holder](agent-overlooks-holder.md)
 - [An upgrade of the agents made unchanged programs count as replaced](agent-upgrade-changes-digest.md)
+- [The kept files of a service mixed two databases](previous-directory-mixes-files.md)
 - [`apply` failed on an editor's lock file](apply-dangling-link.md)
 - [`apply` failed on the metadata files of macOS](apply-macos-metadata.md)
 - [`apply` refused a file with over 10,000 merge keys](apply-merge-keys.md)

@@ -100,7 +100,8 @@ impl DataDirectory {
     }
 
     pub fn remove_instance(&self, instance_id: InstanceId) {
-        if let Err(error) = fs::remove_dir_all(self.instance_path(instance_id))
+        if let Err(error) =
+            crate::archived_directories::remove_tree(&self.instance_path(instance_id))
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%instance_id, %error, "cannot remove the instance's directory");

@@ -1,36 +1,32 @@
 //! Each service's own directory on this host. It stays until the service has been deleted.
 //!
-//! The files of a service that has moved away are older than its state. They are kept, but as
-//! `SERVICE.previous.SERVICE_ID`, so that the service does not read them when it returns.
+//! The files of a service that has moved away are older than its state. They are archived
+//! under another name, so that the service does not read them when it returns.
 //!
 //! A replica that starts beside another instance must not inherit that one's files either. It gets
 //! `SERVICE.next-INSTANCE_ID.SERVICE_ID`, which takes the directory's name once the other has exited.
 
 use std::{
     collections::{HashMap, HashSet},
-    ffi::OsStr,
     fs, io,
-    os::{
-        fd::{AsFd, BorrowedFd},
-        unix::{ffi::OsStrExt, fs::symlink},
-    },
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rustix::{
-    fs::{CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat_with},
-    io::Errno,
-};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use splice_api::{AgentInstance, Directive, Launch, path};
 use splice_client::ControlClient;
 use splice_proto::id::{InstanceId, ServiceId};
 use tokio::{task::spawn_blocking, time::Instant};
 
-use crate::directory::create_private_directory;
+use crate::{
+    archived_directories::{archive_directory, get_sibling_path, remove_tree},
+    directory::create_private_directory,
+};
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_COLLECTION_INTERVAL: Duration = Duration::from_mins(10);
@@ -111,7 +107,14 @@ impl WorkingDirectories {
                 && let Some(paths) = unused.remove(&service_id)
             {
                 tracing::info!(?paths, "removing the working directory of a deleted service");
-                spawn_blocking(|| paths.into_iter().try_for_each(fs::remove_dir_all)).await??;
+                spawn_blocking(|| {
+                    for path in paths {
+                        if let Err(error) = remove_tree(&path) {
+                            tracing::warn!(%error, ?path, "cannot remove a working directory");
+                        }
+                    }
+                })
+                .await?;
             }
         }
         Ok(())
@@ -142,7 +145,7 @@ impl WorkingDirectory {
         }
         let is_held_elsewhere = launch.is_move_target && !directory_use.has_running_instance();
         if std::mem::take(&mut directory_use.is_outdated) || is_held_elsewhere {
-            set_aside(&self.path, &self.path, directory_use.has_holder_files());
+            archive_directory(&self.path, &self.path, directory_use.has_holder_files());
             directory_use.has_only_standby_files = true;
         }
         directory_use.directives.insert(self.instance_id, Directive::Run);
@@ -186,7 +189,7 @@ impl Drop for WorkingDirectory {
         let was_standby =
             uses.get_mut(&self.path).is_some_and(|it| it.standby_ids.remove(&self.instance_id));
         if fs::remove_file(&next_path).is_err() {
-            set_aside(&next_path, &self.path, !was_standby);
+            archive_directory(&next_path, &self.path, !was_standby);
         }
         let Some(directory_use) = uses.get_mut(&self.path) else { return };
         directory_use.next_instance.take_if(|next| *next == self.instance_id);
@@ -200,7 +203,7 @@ impl Drop for WorkingDirectory {
         let has_holder_files = !std::mem::replace(&mut directory_use.has_only_standby_files, true);
         let is_outdated = std::mem::take(&mut directory_use.is_outdated);
         match is_outdated || next_instance.is_some() || !has_holder_files {
-            true => set_aside(&self.path, &self.path, has_holder_files),
+            true => archive_directory(&self.path, &self.path, has_holder_files),
             false => _ = fs::remove_dir(&self.path),
         }
         let Some(instance_id) = next_instance else { return drop(uses.remove(&self.path)) };
@@ -218,80 +221,6 @@ impl Drop for WorkingDirectory {
     }
 }
 
-fn get_sibling_path(service_path: &Path, infix: &str) -> PathBuf {
-    service_path
-        .with_extension(infix)
-        .with_added_extension(service_path.extension().unwrap_or_default())
-}
-
 fn get_next_path(service_path: &Path, instance_id: InstanceId) -> PathBuf {
     get_sibling_path(service_path, &format!("next-{instance_id}"))
-}
-
-/// Renames the directory at `path` unless it is empty. The files that were set aside before then
-/// join it in the background, except those that have a newer version from a holder.
-fn set_aside(path: &Path, service_path: &Path, has_holder_files: bool) {
-    if !fs::remove_dir(path).is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
-        return;
-    }
-    let get_path = |infix: &str| get_sibling_path(service_path, infix);
-    let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-    let (previous_path, older_path) = (get_path("previous"), get_path(&format!("older-{now_ns}")));
-    let has_older_files = previous_path.exists();
-    let result = match (has_older_files, has_holder_files) {
-        (false, _) => fs::rename(path, &previous_path),
-        (true, false) => fs::rename(path, &older_path),
-        (true, true) => {
-            fs::rename(&previous_path, &older_path).and_then(|()| fs::rename(path, &previous_path))
-        }
-    };
-    if let Err(error) = result {
-        tracing::warn!(%error, ?path, "cannot set an outdated working directory aside");
-    } else if has_older_files {
-        spawn_blocking(move || {
-            let result = merge_directory((CWD, &older_path), (CWD, &previous_path));
-            if let Err(error) = result.and_then(|()| fs::remove_dir_all(&older_path)) {
-                tracing::warn!(%error, ?older_path, "cannot merge an outdated working directory");
-            }
-        });
-    }
-}
-
-/// Moves what `source` has and `target` lacks. It follows no link, because an instance wrote both.
-fn merge_directory(source: (BorrowedFd, &Path), target: (BorrowedFd, &Path)) -> io::Result<()> {
-    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let (source, target) =
-        match [source, target].map(|(parent, path)| openat(parent, path, flags, Mode::empty())) {
-            [Err(Errno::NOTDIR | Errno::LOOP), _] | [_, Err(Errno::NOTDIR | Errno::LOOP)] => {
-                return Ok(());
-            }
-            [source, target] => (source?, target?),
-        };
-    for entry in Dir::read_from(&source)?.collect::<Result<Vec<_>, _>>()? {
-        let name = entry.file_name().to_bytes();
-        if name == b"." || name == b".." {
-            continue;
-        }
-        let name = Path::new(OsStr::from_bytes(name));
-        match renameat_with(&source, name, &target, name, RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) => merge_directory((source.as_fd(), name), (target.as_fd(), name))?,
-            result => result?,
-        }
-    }
-    Ok(())
-}
-
-#[test]
-fn merge_keeps_the_newest_version_of_each_file_and_follows_no_link() {
-    let root = tempfile::tempdir().unwrap();
-    let get_path = |name: &str| root.path().join(name);
-    for name in ["old/games/1", "old/state", "old/link/a", "new/games/2", "new/state", "other/b"] {
-        fs::create_dir_all(get_path(name).parent().unwrap()).unwrap();
-        fs::write(get_path(name), name).unwrap();
-    }
-    std::os::unix::fs::symlink(get_path("other"), get_path("new/link")).unwrap();
-    merge_directory((CWD, &get_path("old")), (CWD, &get_path("new"))).unwrap();
-    let contents = ["new/games/1", "new/games/2", "new/state", "other/a"]
-        .map(|name| fs::read_to_string(get_path(name)).unwrap_or_default());
-    assert_eq!(contents, ["old/games/1", "new/games/2", "new/state", ""]);
 }
