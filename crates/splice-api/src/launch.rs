@@ -21,8 +21,12 @@ pub const TERMINATION_FILE_PATH: &str = "reports/termination";
 /// This file in [`REPORT_DIRECTORY_NAME`] has a length while the instance's exit may lose its
 /// service's state.
 pub const ONLY_COPY_FILE_PATH: &str = "reports/only-copy";
-/// How long a holder waits for its move after SIGTERM, unless its options say otherwise.
+/// How long a holder without an agent waits for its move after SIGTERM, unless its options say
+/// otherwise. It fits into the 30 s after which Kubernetes sends SIGKILL.
 pub const DEFAULT_TERMINATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(25);
+/// The same for a holder that an agent has started. It fits into the 90 s after which systemd sends
+/// SIGKILL, and has room for a retry after the default `start_timeout_ms`.
+pub const AGENT_TERMINATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(80);
 /// The name of a thread that only the process with the SDK has, and no wrapper or child of it.
 pub const CONTROL_THREAD_NAME: &str = "splice-control";
 /// The agent writes [`ControlEndpoints`] to this file when they differ from the [`LaunchFile`]'s.

@@ -147,7 +147,7 @@ pub enum AgentReport {
     ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
     /// Precedes `Exited` if the instance has left its `FINISH_FILE_PATH`.
     Finished { instance_id: InstanceId },
-    /// The host shuts down, and stops this holder in `remaining_ms`. It needs
+    /// The host shuts down, and stops this holder or replica in `remaining_ms`. It needs
     /// `ShutdownStatus::can_evacuate`.
     ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
 }

@@ -28,9 +28,9 @@ pub struct ShutdownStatus {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum ShutdownState {
-    /// It is the holder, and no move with a deadline is requested.
+    /// It is the holder or a replica in sync, and needs an `AgentReport::ShutdownStarted`.
     Holding,
-    /// It is the holder and its move proceeds, or it is a ready target that may become the holder.
+    /// It is a holder whose move proceeds, or a target or replica that may yet become the holder.
     Moving,
     /// It is the holder, and its move is queued although no budget is in use.
     Blocked { attempt_count: u32 },

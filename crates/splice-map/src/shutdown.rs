@@ -34,6 +34,15 @@ impl RouteMap {
             {
                 ShutdownState::Moving
             }
+            // Its holder may have died unnoticed, or may fail to move.
+            Some(InstanceRole::Replica) if service.replication.is_in_sync() => {
+                let is_releasing =
+                    service.replication.get_query().is_some_and(|it| it.is_release_requested);
+                match is_releasing || service.is_replica_last_resort() {
+                    true => ShutdownState::Moving,
+                    false => ShutdownState::Holding,
+                }
+            }
             Some(InstanceRole::Retiring) | None => {
                 if service.recovery.is_finished {
                     ShutdownState::Retired

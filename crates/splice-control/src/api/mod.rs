@@ -173,6 +173,7 @@ fn register_endpoints() -> Registry {
             Post AGENT_LOG_QUERIES diagnostics::poll_log_queries, "Answer and await log queries";
             Post AGENT_REPORTS nodes::commit_agent_reports, "Report addresses and exits";
             Post AGENT_UNKNOWN_SERVICES nodes::find_unknown_services, "Find deleted services";
+            Post AGENT_SHUTDOWN_STATUS nodes::get_shutdown_status, "Follow the host's shutdown";
             Post AGENT_LAUNCH issuance::launch_instance, "Get a committed launch's certificate";
         }
         Access::Role(Role::Instance) => {

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use splice_api::{
     AgedTicketKey, AgentHeartbeat, AgentInventory, AgentReport, ApiError, Committed, ErrorCode,
     ForceQuery, Gateway, GatewayHeartbeat, GatewayInventory, GatewayRegistration, GatewayStop,
-    Host, HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, TicketKeys,
+    Host, HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, ShutdownQuery,
+    ShutdownStatus, TicketKeys,
 };
 use splice_map::{Command, FormatVersion, RecoveryStep};
 use splice_proto::id::ServiceId;
@@ -230,6 +231,13 @@ pub(super) async fn find_unknown_services(
     let map = call.consensus.read_map().await?;
     service_ids.retain(|&service_id| !map.has_service(service_id));
     Ok(Json::new(&service_ids))
+}
+
+pub(super) async fn get_shutdown_status(
+    call: Call,
+    queries: Vec<ShutdownQuery>,
+) -> JsonResult<ShutdownStatus> {
+    Ok(Json::new(&call.consensus.read_map().await?.get_shutdown_status(&queries)))
 }
 
 pub(super) async fn get_ticket_keys(call: Call, _: NoBody) -> JsonResult<TicketKeys> {

@@ -57,6 +57,7 @@ fn visit_service_timers(service: &mut ServiceRecord, visit: &impl Fn(&mut u64)) 
     for record in &mut service.moves {
         let status = &mut record.status;
         visit(&mut record.due_at_ms);
+        record.departure.iter_mut().flat_map(|it| &mut it.deadline_ms).for_each(visit);
         visit(&mut status.requested_at_ms);
         [&mut status.admitted_at_ms, &mut status.granted_at_ms, &mut status.committed_at_ms]
             .into_iter()

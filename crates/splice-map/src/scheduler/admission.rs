@@ -13,14 +13,16 @@ use splice_proto::id::{MoveId, ServiceId};
 use super::{
     Observation,
     canaries::{CanarySelector, ProvenBatches},
-    capacity::{Blocker, Capacity, RATE_WINDOW_MS, require},
+    capacity::{Blocker, Capacity, Exemption, RATE_WINDOW_MS, require},
     replicas::plan_replicas,
     reservations::Reservations,
 };
 use crate::{
     Decision, ReplicaStep,
     query::describe_queue_wait,
-    service::{MoveRecord, Position, ServiceRecord, TrialSubject},
+    service::{
+        DEFAULT_MAX_ATTEMPTS, DepartureCause, MoveRecord, Position, ServiceRecord, TrialSubject,
+    },
 };
 
 /// Outside a full scan, a plan ends after it has found this many moves blocked.
@@ -34,8 +36,8 @@ const MIN_QUEUE_TIMEOUT_TO_PACING_RATIO: u64 = 3;
 const MAX_RATE_PERCENT: u64 = 125;
 /// A move of the policy waits this long for room on another host, or a quarter of a short interval.
 const POLICY_TARGET_TIMEOUT_MS: u64 = 5_000;
-/// After this wait, the move of a terminating holder may exceed the budgets.
-const MAX_TERMINATING_WAIT_MS: u64 = 2_000;
+/// No move exceeds a budget before it has waited this long, in which many fast ones finish.
+const MIN_EXEMPTION_WAIT_MS: u64 = 2_000;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
 /// Returns `false` if nothing was due, in which case no host was visited.
@@ -91,7 +93,6 @@ pub(super) fn plan_admissions(
         |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
-        admission.decisions.extend(admission.capacity.plan_overdue_targets());
         admission.scan_queued_moves(&admitted);
         if admitted.is_empty() {
             admission.evict_blocking_replica();
@@ -158,20 +159,26 @@ impl<'a> MovePlanner<'a, '_> {
         self.decisions.extend(eviction);
     }
 
-    /// Admits the moves whose holders would exit while they wait for a budget.
+    /// Admits the moves that cannot wait for a budget: first those whose deadline leaves only the
+    /// time for their retries, then those for which it leaves only that for one start.
     fn admit_overdue_departures(&mut self, max_blocked_count: usize) {
-        let observation @ Observation { map, .. } = self.observation;
-        let is_overdue = |record: &MoveRecord| {
-            record.is_terminating()
-                && !observation.is_recent(record.status.requested_at_ms, MAX_TERMINATING_WAIT_MS)
-        };
-        let mut single_moves = (map.index.queues.iter().take_while(|((id, _), _)| id.is_none()))
-            .flat_map(|(_, queue)| queue)
-            .filter_map(|&((_, move_id), _)| map.find_move(move_id));
-        if single_moves.any(|(_, record)| is_overdue(record)) {
-            self.capacity.set_budgets_ignored(true);
-            self.admit_moves(max_blocked_count, Some(&is_overdue));
-            self.capacity.set_budgets_ignored(false);
+        let observation @ Observation { map, config, now_ms, .. } = self.observation;
+        for (exemption, start_count) in
+            [(Exemption::AllButTargetStarts, DEFAULT_MAX_ATTEMPTS), (Exemption::All, 1)]
+        {
+            let needed_ms = config.start_timeout_ms.saturating_mul(start_count.into());
+            let is_overdue = |record: &MoveRecord| {
+                record.get_deadline_ms().is_some_and(|it| it.saturating_sub(now_ms) < needed_ms)
+                    && !observation.is_recent(record.status.requested_at_ms, MIN_EXEMPTION_WAIT_MS)
+            };
+            let queues = map.index.queues.iter().take_while(|((id, _), _)| id.is_none());
+            let mut single_moves = (queues.flat_map(|(_, queue)| queue))
+                .filter_map(|&((_, move_id), _)| map.find_move(move_id));
+            if single_moves.any(|(_, record)| is_overdue(record)) {
+                self.capacity.set_exemption(exemption);
+                self.admit_moves(max_blocked_count, Some(&is_overdue));
+                self.capacity.set_exemption(Exemption::None);
+            }
         }
     }
 
@@ -329,11 +336,12 @@ impl<'a> MovePlanner<'a, '_> {
         {
             return Ok(host);
         }
-        // A terminating holder has no time to repeat a start that has failed in another move.
-        let failed_hosts = match record.is_terminating() && record.failed_hosts.is_empty() {
-            true => &service.recovery.start_failure_hosts,
-            false => &record.failed_hosts,
-        };
+        // A holder with a deadline has no time to repeat a start that has failed in another move.
+        let failed_hosts =
+            match record.get_deadline_ms().is_some() && record.failed_hosts.is_empty() {
+                true => &service.recovery.start_failure_hosts,
+                false => &record.failed_hosts,
+            };
         self.capacity.select_target(service, Some(source_host), failed_hosts, state_bytes)
     }
 
@@ -391,6 +399,10 @@ impl<'a> MovePlanner<'a, '_> {
             let is_paced = record.status.operation_id.is_some_and(|id| progressing.contains(&id));
             let default_timeout_ms = if is_paced { u64::MAX } else { config.queue_timeout_ms };
             let timeout_ms = record.request.queue_timeout_ms.unwrap_or(default_timeout_ms);
+            // A shutdown waits until its deadline, which only an interrupted one reaches.
+            let timeout_ms = (record.get_deadline_ms())
+                .filter(|_| record.has_cause(DepartureCause::Shutdown))
+                .map_or(timeout_ms, |deadline_ms| deadline_ms.saturating_sub(record.due_at_ms));
             if self.observation.has_elapsed(record.due_at_ms, timeout_ms) {
                 let blocker = self.describe_blocker(service, record);
                 let reason = format!("timed out after {timeout_ms} ms waiting for {blocker}");

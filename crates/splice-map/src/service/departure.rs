@@ -18,7 +18,7 @@ pub(crate) struct Departure {
     pub cause: DepartureCause,
     /// When the holder exits, moved or not.
     #[serde(with = "As::<Since5>")]
-    deadline_ms: Option<u64>,
+    pub deadline_ms: Option<u64>,
 }
 
 /// Version 4 stores a boolean here, whose encoding equals that of the first two variants.

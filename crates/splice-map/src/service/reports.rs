@@ -170,6 +170,8 @@ impl ServiceRecord {
                         Some(remaining_ms),
                         cluster,
                     );
+                } else if self.is_replica(instance_id) && !self.is_replica_last_resort() {
+                    self.release_replica(cluster);
                 }
             }
         }

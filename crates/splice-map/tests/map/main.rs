@@ -5,6 +5,7 @@ mod admission;
 mod affinity;
 mod client_errors;
 mod client_model;
+mod deadlines;
 mod deployments;
 mod external_moves;
 mod failed_builds;

@@ -57,6 +57,7 @@ struct Simulation {
     reports_in_flight: Vec<Command>,
     has_replicas: bool,
     has_terminations: bool,
+    has_shutdowns: bool,
     seeded_bug: Option<SeededBug>,
 }
 
@@ -85,6 +86,7 @@ impl Simulation {
             reports_in_flight,
             has_replicas,
             has_terminations: false,
+            has_shutdowns: false,
             seeded_bug,
         }
     }
@@ -157,9 +159,16 @@ impl Simulation {
         let _ = self.fleet.apply(command);
     }
 
-    /// Lets a holder get SIGTERM, and starts a spare target without the scheduler's delay.
+    /// Gives a holder a deadline, and starts a spare target as a leader of release 0.4.0 may.
     fn inject_termination(&mut self) {
         for Service { service_id, holder, move_id, .. } in self.fleet.map.list_services() {
+            if let Some(holder) =
+                holder.as_ref().filter(|_| self.has_shutdowns && self.random.random_bool(0.03))
+            {
+                let (instance_id, remaining_ms) = (holder.instance_id, 20_000);
+                let report = AgentReport::ShutdownStarted { instance_id, remaining_ms };
+                self.fleet.report_as_agent(&holder.host, report);
+            }
             if let Some(holder) = holder.filter(|_| self.random.random_bool(0.03)) {
                 self.send_report(holder.instance_id, InstanceReport::MoveRequested);
             }
@@ -422,6 +431,15 @@ fn invariants_hold_with_spare_targets() {
     for seed in 0..100 {
         let simulation = Simulation::new(seed, seed % 2 == 0, None);
         let result = Simulation { has_terminations: true, ..simulation }.run();
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn invariants_hold_with_shutdowns() {
+    for seed in 0..50 {
+        let simulation = Simulation::new(seed, seed % 2 == 0, None);
+        let result = Simulation { has_terminations: true, has_shutdowns: true, ..simulation }.run();
         result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
 }

@@ -8,7 +8,7 @@ use splice_proto::id::InstanceId;
 
 use crate::{fleet::*, revisions::*, rollouts::*};
 
-/// The default `termination_timeout`, less the time for a handover.
+/// The `termination_timeout` of a holder that reports none, less the time for a handover.
 const TERMINATION_TIMEOUT_MS: u64 = 24_000;
 
 impl Fleet {
@@ -29,7 +29,11 @@ impl Fleet {
     }
 
     /// Runs while each new instance needs the time that `get_start_ms` gives for its id.
-    fn run_with_slow_starts(&mut self, duration_ms: u64, get_start_ms: impl Fn(InstanceId) -> u64) {
+    pub fn run_with_slow_starts(
+        &mut self,
+        duration_ms: u64,
+        get_start_ms: impl Fn(InstanceId) -> u64,
+    ) {
         let mut launch_times_ms = BTreeMap::new();
         for _ in 0..duration_ms / TICK_MS {
             self.tick();
@@ -44,7 +48,7 @@ impl Fleet {
     }
 
     /// Runs while the starts on each host share one resource, of which each needs `work_ms`.
-    fn run_with_competing_starts(&mut self, duration_ms: u64, work_ms: u64) {
+    pub fn run_with_competing_starts(&mut self, duration_ms: u64, work_ms: u64) {
         let mut progress_ms = BTreeMap::<_, f64>::new();
         let is_starting = |it: &AgentInstance| it.pid.is_none() && it.directive == Directive::Run;
         for _ in 0..duration_ms / TICK_MS {
@@ -62,9 +66,9 @@ impl Fleet {
         }
     }
 
-    /// Returns two hosts, and `count` holders on h0 that each started in `start_ms` and got SIGTERM.
-    fn with_terminating_holders(count: usize, start_ms: u64) -> Self {
-        let mut fleet = Self::with_hosts(2, SchedulerConfig::default());
+    /// Returns `host_count` hosts, and `count` holders on h0 that each started in `start_ms`.
+    pub fn with_slow_holders(host_count: usize, count: usize, start_ms: u64) -> Self {
+        let mut fleet = Self::with_hosts(host_count, SchedulerConfig::default());
         for index in 0..count {
             let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
             let host = Some("h0".to_owned());
@@ -72,17 +76,23 @@ impl Fleet {
             fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
         }
         assert_eq!(fleet.count_holders_on("h0"), count);
+        fleet
+    }
+
+    /// Returns two hosts, and `count` holders on h0 that each started in `start_ms` and got SIGTERM.
+    fn with_terminating_holders(count: usize, start_ms: u64) -> Self {
+        let mut fleet = Self::with_slow_holders(2, count, start_ms);
         (0..count).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
         fleet
     }
 
-    fn set_shutdown_state(&mut self, host: &str, is_stopping_instances: bool) {
+    pub fn set_shutdown_state(&mut self, host: &str, is_stopping_instances: bool) {
         let load =
             AgentHeartbeat { is_stopping_instances, expects_power_off: true, ..Default::default() };
         self.host_loads.insert(host.to_owned(), load);
     }
 
-    fn count_holders_on(&self, host: &str) -> usize {
+    pub fn count_holders_on(&self, host: &str) -> usize {
         let holders = self.map.list_services().into_iter().filter_map(|service| service.holder);
         holders.filter(|holder| holder.host == host).count()
     }
@@ -165,45 +175,6 @@ fn terminating_holder_ends_no_move_of_another_service() {
 }
 
 #[test]
-fn hung_target_of_a_terminating_holder_is_replaced_in_time() {
-    for (start_ms, is_move_in_flight) in
-        [0, 7_000].into_iter().flat_map(|it| [(it, false), (it, true)])
-    {
-        let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
-        fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
-        fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
-        let source_host = fleet.get_holder("s0").host;
-        fleet.set_shutdown_state(&source_host, true);
-        if is_move_in_flight {
-            fleet.request_move(build_move("s0"));
-            fleet.tick();
-        }
-        fleet.terminate_holder("s0");
-        fleet.tick();
-        let hung_id = fleet.get_service("s0").target.unwrap().instance_id;
-        let get_start_ms = |id| if id == hung_id { u64::MAX } else { start_ms };
-        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
-        assert_eq!(fleet.count_holders_on(&source_host), 0, "{start_ms} {is_move_in_flight}");
-    }
-}
-
-#[test]
-fn terminating_holder_avoids_the_host_on_which_another_move_hung() {
-    let mut fleet = Fleet::with_service();
-    let spec = ServiceSpec { host: Some("h1".to_owned()), ..build_spec("s1", "tcp://0.0.0.0:2") };
-    fleet.apply(Command::CreateService(spec)).unwrap();
-    fleet.run_until_idle();
-    fleet.request_move(MoveRequest { to: Some("h1".to_owned()), ..build_move("s0") });
-    fleet.tick();
-    fleet.terminate_holder("s0");
-    fleet.tick_for(20_000);
-    let mut instances = fleet.list_instances().into_iter();
-    let (_, spare) = instances.find(|(host, it)| host == "h2" && it.pid.is_none()).unwrap();
-    fleet.report(spare.instance_id, InstanceReport::Ready { pid: 1 });
-    assert_eq!(fleet.get_service("s0").target.unwrap().host, "h2");
-}
-
-#[test]
 fn slow_target_of_a_terminating_holder_is_kept() {
     for (first_start_ms, start_ms) in
         [(0, 17_000), (0, 20_000), (0, 23_000), (9_000, 11_000), (9_000, 23_000), (15_000, 23_000)]
@@ -220,58 +191,6 @@ fn slow_target_of_a_terminating_holder_is_kept() {
 }
 
 #[test]
-fn spare_target_replaces_a_target_that_exits() {
-    let mut fleet = Fleet::with_service();
-    fleet.terminate_holder("s0");
-    fleet.tick_for(20_000);
-    let target = fleet.get_service("s0").target.unwrap();
-    let (_, spare) = (fleet.list_instances().into_iter())
-        .find(|(host, it)| it.pid.is_none() && *host != target.host)
-        .unwrap();
-    fleet.report_exit(target.instance_id);
-    fleet.run_until_idle();
-    assert_eq!(fleet.get_holder("s0").instance_id, spare.instance_id);
-}
-
-#[test]
-fn spare_target_that_exits_leaves_the_target_alone() {
-    let mut fleet = Fleet::with_service();
-    fleet.terminate_holder("s0");
-    fleet.tick_for(20_000);
-    let target = fleet.get_service("s0").target.unwrap();
-    let (_, spare) = (fleet.list_instances().into_iter())
-        .find(|(host, it)| it.pid.is_none() && *host != target.host)
-        .unwrap();
-    fleet.report_exit(spare.instance_id);
-    fleet.tick_for(2_000);
-    assert_eq!(fleet.list_instances().len(), 2);
-    fleet.run_until_idle();
-    assert_eq!(fleet.get_holder("s0").instance_id, target.instance_id);
-}
-
-#[test]
-fn host_on_which_every_start_hangs_loses_no_terminating_holder() {
-    for start_ms in [0, 3_000] {
-        let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
-        for index in 0..8 {
-            let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
-            let host = Some("h0".to_owned());
-            fleet.apply(Command::CreateService(ServiceSpec { host, ..spec })).unwrap();
-        }
-        fleet.run_with_slow_starts(start_ms + 500, |_| start_ms);
-        (0..8).for_each(|index| fleet.terminate_holder(&format!("s{index}")));
-        fleet.tick();
-        let hung_ids: Vec<_> = (fleet.list_instances().into_iter())
-            .filter_map(|(host, it)| (host == "h1").then_some(it.instance_id))
-            .collect();
-        assert!(hung_ids.len() > 1);
-        let get_start_ms = |id| if hung_ids.contains(&id) { u64::MAX } else { start_ms };
-        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
-        assert_eq!(fleet.count_holders_on("h2"), 8, "{start_ms}");
-    }
-}
-
-#[test]
 fn target_that_starts_as_slowly_as_its_holder_gets_no_spare() {
     let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
     fleet.apply(Command::CreateService(build_spec("s0", "tcp://0.0.0.0:1"))).unwrap();
@@ -279,31 +198,6 @@ fn target_that_starts_as_slowly_as_its_holder_gets_no_spare() {
     fleet.terminate_holder("s0");
     fleet.tick_for(16_000);
     assert_eq!(fleet.list_instances().len(), 2);
-}
-
-#[test]
-fn hung_targets_that_fill_the_budget_are_replaced_in_time() {
-    for (count, start_ms) in [(8, 0), (8, 1_000), (4, 2_000)] {
-        let mut fleet = Fleet::with_terminating_holders(count, start_ms);
-        fleet.tick();
-        let hung_ids: Vec<_> = fleet.list_instances().iter().map(|it| it.1.instance_id).collect();
-        let get_start_ms = |id| if hung_ids.contains(&id) { u64::MAX } else { start_ms };
-        fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, get_start_ms);
-        assert_eq!(fleet.count_holders_on("h1"), count, "{start_ms}");
-    }
-}
-
-#[test]
-fn hung_target_is_abandoned_if_a_spare_exits_beside_it() {
-    let mut fleet = Fleet::with_terminating_holders(1, 0);
-    fleet.tick_for(20_000);
-    let hung_id = fleet.get_service("s0").target.unwrap().instance_id;
-    let (_, spare) = (fleet.list_instances().into_iter())
-        .find(|(_, it)| it.pid.is_none() && it.instance_id != hung_id)
-        .unwrap();
-    fleet.report_exit(spare.instance_id);
-    fleet.run_with_slow_starts(4_000, |id| if id == hung_id { u64::MAX } else { 0 });
-    assert_eq!(fleet.count_holders_on("h1"), 1);
 }
 
 #[test]
@@ -315,25 +209,11 @@ fn targets_that_compete_for_a_host_are_kept() {
     }
 }
 
-/// A known issue: the limit on starts also applies to starts that do not compete.
 #[test]
-#[should_panic(expected = "holders missed the deadline")]
 fn slow_targets_that_do_not_compete_all_start_at_once() {
     let mut fleet = Fleet::with_terminating_holders(24, 1_000);
     fleet.run_with_slow_starts(TERMINATION_TIMEOUT_MS, |_| 20_000);
     assert_eq!(fleet.count_holders_on("h0"), 0, "holders missed the deadline");
-}
-
-#[test]
-fn overloaded_host_starts_the_targets_that_fit_into_the_termination_timeout() {
-    for (count, work_ms, expected_count) in [(24, 1_400, 16), (16, 2_800, 8), (60, 500, 45)] {
-        for first_start_ms in [0, work_ms] {
-            let mut fleet = Fleet::with_terminating_holders(count, first_start_ms);
-            fleet.run_with_competing_starts(TERMINATION_TIMEOUT_MS, work_ms);
-            let moved_count = fleet.count_holders_on("h1");
-            assert!(moved_count >= expected_count, "{moved_count} of {count}, {first_start_ms}");
-        }
-    }
 }
 
 #[test]
@@ -498,7 +378,10 @@ fn policy_move_that_waits_for_the_replica_delays_no_sigterm_or_evacuation() {
 }
 
 /// Returns the ids of the holder and the replica of the new service s0.
-fn create_replicated_service(fleet: &mut Fleet, supports_move_protection: bool) -> [InstanceId; 2] {
+pub fn create_replicated_service(
+    fleet: &mut Fleet,
+    supports_move_protection: bool,
+) -> [InstanceId; 2] {
     let spec = ServiceSpec { replicas: 1, ..build_spec("s0", "tcp://0.0.0.0:1") };
     fleet.apply(Command::CreateService(spec)).unwrap();
     fleet.run_for(1_000);

@@ -17,6 +17,7 @@ pub(super) struct Lifecycle {
     /// Set by SIGTERM. The instance stops then, moved or not.
     pub(super) termination_deadline: Option<Instant>,
     next_move_request: Option<Instant>,
+    can_report_deadline: bool,
     roster_version: MapVersion,
     refusals_version: MapVersion,
     answered_query: Option<MapVersion>,
@@ -47,6 +48,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             return self.request_exit(StopReason::Retired);
         };
         self.finish.handle_view(view);
+        self.lifecycle.can_report_deadline = view.accepts_termination_deadline;
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_refusals(&view.refusals);
@@ -160,7 +162,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && self.lifecycle.next_move_request <= Some(now)
         {
             self.lifecycle.next_move_request = Some(now + MOVE_REQUEST_INTERVAL);
-            driver.queue_report(InstanceReport::MoveRequested);
+            let remaining_ms = (deadline - now).as_millis() as u64;
+            driver.queue_report(match self.lifecycle.can_report_deadline {
+                true => InstanceReport::TerminationStarted { remaining_ms },
+                false => InstanceReport::MoveRequested,
+            });
         }
     }
 }
