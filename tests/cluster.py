@@ -20,7 +20,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
-PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/release-0.3.0"
+PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/previous-release"
+PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice")
 SPLICE_BINARY = str(
     Path(os.environ.get("SPLICE_BINARY", REPOSITORY_ROOT / "target/debug/splice")).resolve()
 )

@@ -14,15 +14,12 @@ from typing import Any
 
 import pytest
 
-from cluster import PREVIOUS_RELEASE_DIRECTORY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from cluster import PREVIOUS_BINARY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
 from gateway_upgrade import COMMIT_NUMBER, Upgrader, create_upgrader, inject_fault
 from ledger_clients import Ledger
 from ledger_load import run_clients
 from quic_client import LedgerStream, QuicClient
 from scripted_client import SMALL_CLUSTER_OPTIONS
-
-# The last release whose instances share no link.
-PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY.with_name("release-0.2.0") / "target/debug/splice")
 
 
 @pytest.fixture
@@ -32,9 +29,9 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         yield running_cluster
 
 
-def create_ledgers(cluster: Cluster, program: str = SPLICE_BINARY) -> tuple[Ledger, Ledger]:
+def create_ledgers(cluster: Cluster) -> tuple[Ledger, Ledger]:
     """Return one service's ledger for TLS clients, and its ledger for QUIC clients."""
-    ports = cluster.create_service("ledger", "tls", "quic", command=[program, "example", "ledger"])
+    ports = cluster.create_service("ledger", "tls", "quic")
     tls, quic = (Ledger("ledger", {it: ports[it]}, cluster.ca_file) for it in ["tls", "quic"])
     return tls, quic
 
@@ -142,23 +139,6 @@ def test_gateway_rolls_back_to_the_previous_release(cluster: Cluster, upgrader: 
         cluster.run_command("move", "ledger")
 
     run_with_clients(cluster, create_ledgers(cluster), wrap_in_thread(run_steps))
-
-
-@pytest.mark.upgrade
-def test_instance_of_the_previous_release_gets_two_links(cluster: Cluster, tmp_path: Path) -> None:
-    program = tmp_path / "bin/splice"
-    program.parent.mkdir()
-    program.symlink_to(PREVIOUS_BINARY)
-
-    def run_steps() -> None:
-        wait_for_links(cluster, 2)
-        for binary, link_count in [(SPLICE_BINARY, 1), (PREVIOUS_BINARY, 2)]:
-            program.unlink()
-            program.symlink_to(binary)
-            cluster.run_command("move", "ledger")
-            wait_for_links(cluster, link_count)
-
-    run_with_clients(cluster, create_ledgers(cluster, str(program)), wrap_in_thread(run_steps))
 
 
 @pytest.mark.parametrize("should_upgrade", [False, True])

@@ -1,68 +1,101 @@
-"""Released data opens, and a cluster of 0.3.0 upgrades under load as the changelog says."""
+"""A cluster of release 0.4.0 upgrades under load as the changelog says."""
 
 import asyncio
 import contextlib
-import json
 import os
-import shutil
 import signal
-import tarfile
+import subprocess
+import sys
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import pytest
 
+from chat_servers import run_chat_clients
 from cluster import (
+    PREVIOUS_BINARY,
     PREVIOUS_RELEASE_DIRECTORY,
     REPOSITORY_ROOT,
     SPLICE_BINARY,
     Cluster,
     Node,
     run_dev_cluster,
-    run_splice,
     wait_until,
 )
 from gateway_upgrade import create_upgrader
 from ledger_clients import SCHEMES, Ledger
 from ledger_load import run_clients
 from node_maintenance import restart_node
-from sidecar_commands import build_example_command
 
-GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
-DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
+pytestmark = pytest.mark.upgrade
+
 REPLICATED_SERVICES = {"replicated-rust": "rust", "replicated-python": "python"}
+CHAT_TRAFFIC = {"clientCount": 3, "roomSize": 3, "senderCount": 1, "windowSize": 1}
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
-def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None:
-    with tarfile.open(GOLDEN_DIRECTORY / f"control-v{version}.tar.xz") as archive:
-        archive.extractall(tmp_path / "golden", filter="data")
-    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:
-        for node in cluster.nodes:
-            node.kill()
-        [control] = cluster.control_nodes
-        shutil.rmtree(control.data_directory)
-        (tmp_path / "golden/data").rename(control.data_directory)
-        # The disk names another address, so this replays its snapshot and log into a new cluster.
-        run_splice("control", f"--config={control.config_file}", "--force-new-cluster")
-        [replayed_file] = Path(control.data_directory).glob("replaced-*.backup")
-        assert replayed_file.read_bytes() == (tmp_path / "golden/backup").read_bytes()
+class Programs:
+    """The services' programs, behind links that lead to the previous release at first."""
 
-        cluster.restart_node(control)
-        wait_until(control.is_ready, "the control node")
-        # No node is left that could list the revoked keys, so only a new key works.
-        key = cluster.run_json("key", "issue", "operator/new", f"--directory={cluster.directory}")
-        config = f"--config={key['config_file']}"
-        for gateway in cluster.gateways:
-            run_splice(config, "gateway", "remove", gateway.name)
-        services = json.loads(run_splice(config, "--json", "service", "list").stdout)
-        expected = json.loads((tmp_path / "golden/services.json").read_text())
-        assert list_definitions(services) == list_definitions(expected)
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir()
+        self.binary, self.sdk, self.go_chat = (directory / it for it in ["splice", "sdk", "chat"])
+        self.install_binary(PREVIOUS_BINARY)
+        self.install_libraries(PREVIOUS_RELEASE_DIRECTORY / "sdk")
+
+    def install_binary(self, binary: str) -> None:
+        """Replace the sidecar and the Rust service."""
+        self.binary.unlink(missing_ok=True)
+        self.binary.symlink_to(binary)
+
+    def install_libraries(self, sdk_directory: Path) -> None:
+        self.sdk.unlink(missing_ok=True)
+        self.sdk.symlink_to(sdk_directory)
+        command = ["go", "build", "-buildvcs=false", f"-o={self.go_chat}", "./examples/chat"]
+        subprocess.run(command, cwd=sdk_directory / "go", check=True)
+
+    def build_sidecar_command(self, *command: str) -> list[str]:
+        return [str(self.binary), "sidecar", "--", *command]
+
+    def build_python_command(self, name: str) -> list[str]:
+        path, script = self.sdk / "python/src", self.sdk / f"python/examples/{name}.py"
+        return self.build_sidecar_command("env", f"PYTHONPATH={path}", sys.executable, str(script))
+
+    def build_node_command(self, name: str) -> list[str]:
+        script = self.sdk / f"typescript/dist/examples/adapters/{name}.js"
+        return self.build_sidecar_command("node", str(script))
 
 
-def list_definitions(services: list[dict[str, Any]]) -> list[list[Any]]:
-    return [[service[key] for key in DEFINITION_KEYS] for service in services]
+def create_ledgers(cluster: Cluster, programs: Programs) -> list[Ledger]:
+    commands = {
+        "rust": (SCHEMES, [str(programs.binary), "example", "ledger"]),
+        # The Python example does not answer a half-close, which the line clients expect.
+        "python": (("ws", "wss"), programs.build_python_command("ledger")),
+    }
+    commands |= {name: commands[original] for name, original in REPLICATED_SERVICES.items()}
+    ledgers = [
+        Ledger(name, cluster.create_service(name, *schemes, command=command), cluster.ca_file)
+        for name, (schemes, command) in commands.items()
+    ]
+    for name in REPLICATED_SERVICES:
+        cluster.run_command("service", "update", name, "--replicas=1")
+    return ledgers
+
+
+def start_adapter_services(
+    cluster: Cluster, programs: Programs, stack: contextlib.ExitStack
+) -> None:
+    """Create a chat on each adapter. Closing `stack` fails unless its clients got every line."""
+    for name, client_kind, command in [
+        ("ws", "ws", programs.build_node_command("ws-chat")),
+        ("socket-io", "socket.io", programs.build_node_command("socket-io-chat")),
+        ("fastapi", "ws", programs.build_python_command("fastapi_chat")),
+        ("go", "tcp", programs.build_sidecar_command(str(programs.go_chat))),
+    ]:
+        scheme = "tcp" if client_kind == "tcp" else "ws"
+        port = cluster.create_service(name, scheme, command=command)[scheme]
+        address = f"{cluster.gateways[0].public_ip}:{port}"
+        stack.enter_context(run_chat_clients(client_kind, address, CHAT_TRAFFIC))
 
 
 def upgrade_node(cluster: Cluster, node: Node) -> None:
@@ -105,7 +138,7 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     restart_node(cluster, leader, should_erase_disk=True)
     move_services(cluster)
     assert leader.is_ready()
-    assert read_format_version(cluster) == 3
+    assert read_format_version(cluster) == 4
 
     upgrade_node(cluster, leader)
     wait_until(lambda: read_format_version(cluster) == 5, "the upgrade of the format")
@@ -122,80 +155,63 @@ def upgrade_gateway(cluster: Cluster, gateway: Node, stack: contextlib.ExitStack
     move_services(cluster)
 
 
-def upgrade_program(cluster: Cluster, program: Path) -> None:
-    program.unlink()
-    program.symlink_to(SPLICE_BINARY)
+def replace_binary(cluster: Cluster, programs: Programs, binary: str) -> None:
+    programs.install_binary(binary)
+    # The second failover promotes a replica of one release after a holder of the other.
+    for _ in range(2):
+        fail_over_services(cluster)
+    move_services(cluster)
+    for service in cluster.run_json("service", "list"):
+        assert Path(f"/proc/{service['holder']['pid']}/exe").samefile(binary), service["name"]
+
+
+def upgrade_libraries(cluster: Cluster, programs: Programs) -> None:
+    programs.install_libraries(REPOSITORY_ROOT / "sdk")
     # From old instances to new ones, and on.
     for _ in range(2):
         move_services(cluster)
 
 
-async def upgrade_under_load(
-    cluster: Cluster, ledgers: list[Ledger], program: Path, old_gateway_count: int
+async def run_steps_under_load(
+    cluster: Cluster, ledgers: list[Ledger], steps: list[Callable[[], None]]
 ) -> None:
-    """`old_gateway_count` gateways are upgraded only after the services' program."""
     first, second = cluster.gateways
-    with contextlib.ExitStack() as stack:
-        steps = [partial(upgrade_gateway, cluster, gateway, stack) for gateway in (first, second)]
-        steps.insert(len(steps) - old_gateway_count, partial(upgrade_program, cluster, program))
-        async with run_clients(ledgers, first), run_clients(ledgers, second):
-            for step in [partial(upgrade_control_and_agents, cluster), *steps]:
-                await asyncio.to_thread(step)
-                await asyncio.to_thread(fail_over_services, cluster)
-                async with run_clients(ledgers, first), run_clients(ledgers, second):
-                    pass
+    async with run_clients(ledgers, first), run_clients(ledgers, second):
+        for step in steps:
+            await asyncio.to_thread(step)
+            await asyncio.to_thread(fail_over_services, cluster)
+            async with run_clients(ledgers, first), run_clients(ledgers, second):
+                pass
 
 
-@pytest.mark.upgrade
-@pytest.mark.parametrize("old_gateway_count", [0, 2])
+@pytest.mark.parametrize("are_gateways_last", [False, True])
 def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
-    tmp_path: Path, old_gateway_count: int
+    tmp_path: Path, are_gateways_last: bool
 ) -> None:
-    previous_binary = PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice"
-    program = tmp_path / "bin/splice"
-    program.parent.mkdir()
-    program.symlink_to(previous_binary)
-    old_library_service = [
-        argument.replace(f"{REPOSITORY_ROOT}/sdk", f"{PREVIOUS_RELEASE_DIRECTORY}/sdk")
-        for argument in build_example_command("python", "ledger")
-    ]
-    commands = {
-        "rust": (SCHEMES, [str(program), "example", "ledger"]),
-        # The Python example does not answer a half-close, which the line clients expect.
-        "python": (("ws", "wss"), [str(program), "sidecar", "--", *old_library_service]),
-    }
-    commands |= {name: commands[original] for name, original in REPLICATED_SERVICES.items()}
+    programs = Programs(tmp_path / "bin")
     setting = "--set=control.snapshot_interval_entries=20"
-    with run_dev_cluster(tmp_path / "cluster", setting, binary=str(previous_binary)) as cluster:
-        ledgers = [
-            Ledger(name, cluster.create_service(name, *schemes, command=command), cluster.ca_file)
-            for name, (schemes, command) in commands.items()
+    with (
+        run_dev_cluster(tmp_path / "cluster", setting, binary=PREVIOUS_BINARY) as cluster,
+        contextlib.ExitStack() as successors,
+        contextlib.ExitStack() as chats,
+    ):
+        ledgers = create_ledgers(cluster, programs)
+        start_adapter_services(cluster, programs, chats)
+        gateway_steps: list[Callable[[], None]] = [
+            partial(upgrade_gateway, cluster, gateway, successors) for gateway in cluster.gateways
         ]
-        for name in REPLICATED_SERVICES:
-            cluster.run_command("service", "update", name, "--replicas=1")
-        asyncio.run(upgrade_under_load(cluster, ledgers, program, old_gateway_count))
-        for ledger in ledgers:
-            assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
-            executable = Path(f"/proc/{cluster.get_holder(ledger.name)['pid']}/exe")
-            assert executable.samefile(SPLICE_BINARY)
-
-
-@pytest.mark.upgrade
-def test_cluster_in_format_2_refuses_what_that_format_cannot_do_safely(tmp_path: Path) -> None:
-    """There, every restore applies as a forced one."""
-    binary = PREVIOUS_RELEASE_DIRECTORY.with_name("release-0.2.0") / "target/debug/splice"
-    with run_dev_cluster(tmp_path / "cluster", binary=str(binary)) as cluster:
-        cluster.create_service("rust", "tcp", command=[str(binary), "example", "ledger"])
-        old_node, *new_nodes = cluster.control_nodes
-        for node in new_nodes:
-            upgrade_node(cluster, node)
-        restart_node(cluster, old_node)
-        assert read_format_version(cluster) == 2
-        cluster.run_command("service", "update", "rust", "--label=changed=yes")
-        config = Path(cluster.operator_config)
-        config.write_text(config.read_text().replace(old_node.ip, new_nodes[0].ip))
-        assert cluster.run_command(
-            "service", "update", "rust", "--replicas=1", check=False
-        ).returncode
-        restore = cluster.run_command("restore", str(cluster.directory / "backup"), check=False)
-        assert "use force" in restore.stderr
+        program_steps: list[Callable[[], None]] = [
+            # The services also move back once, as after a failed rollout.
+            *(
+                partial(replace_binary, cluster, programs, binary)
+                for binary in [SPLICE_BINARY, PREVIOUS_BINARY, SPLICE_BINARY]
+            ),
+            partial(upgrade_libraries, cluster, programs),
+        ]
+        steps = (
+            program_steps + gateway_steps if are_gateways_last else gateway_steps + program_steps
+        )
+        steps.insert(0, partial(upgrade_control_and_agents, cluster))
+        asyncio.run(run_steps_under_load(cluster, ledgers, steps))
+    for ledger in ledgers:
+        assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
