@@ -53,7 +53,7 @@ def read_hexadecimal_column(path: Path, first_word: str, column_index: int) -> l
 
 def list_seeds() -> dict[str, list[bytes]]:
     """Returns the initial inputs of each target: the golden bytes, where a format has them."""
-    messages = read_hexadecimal_column(GOLDEN_DIRECTORY / "samples.txt", "message", 1)
+    messages = read_hexadecimal_column(GOLDEN_DIRECTORY.parent / "0.4.0/samples.txt", "message", 1)
     requests = [b"POST http://b.test/b?c HTTP/1.1\r\n" + body for body in BODIES]
     responses = [b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n" + body for body in BODIES]
     requests.append(UPGRADE_REQUEST + WEBSOCKET_FRAMES)

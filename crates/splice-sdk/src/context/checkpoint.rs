@@ -181,4 +181,8 @@ fn released_checkpoint_types_decode() {
     splice_golden::assert_samples_decode!("stream_entries", Entries);
     splice_golden::assert_samples_decode!("stream_queues", Queues);
     splice_golden::assert_samples_decode!("timers", TimerSnapshot);
+    splice_golden::assert_samples_decode!(
+        "streams_record",
+        (Entries, Queues, TimerSnapshot, Undelivered)
+    );
 }
