@@ -130,7 +130,7 @@ pub struct Member {
     pub log_lag: Option<u64>,
     /// It answers the leader.
     pub is_live: bool,
-    /// `None` if the node or the leader is of release 0.2.0, or the node has not answered yet.
+    /// `None` if the node has not answered yet.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub release: Option<crate::Release>,
 }

@@ -52,7 +52,7 @@ pub struct GatewayProfile {
     pub failure_domain: Option<String>,
     /// It is shutting down, or has no descriptor for another client.
     pub is_refusing_clients: bool,
-    /// Each `DOMAIN` for which it has a certificate of `*.DOMAIN`. `None` in release 0.2.0.
+    /// Each `DOMAIN` for which it has a certificate of `*.DOMAIN`. `None` in a map that release 0.2.0 stored.
     pub wildcard_domains: Option<Vec<String>>,
     /// It could not bind these, so they may belong to another program.
     pub unbound_sockets: Vec<PublicSocket>,

@@ -141,7 +141,7 @@ pub struct InventoryInstance {
     pub command: Vec<String>,
     pub environment: BTreeMap<String, String>,
     pub working_directory: Option<String>,
-    /// Its process runs, and was not told to end. `None` from an agent of release 0.2.0.
+    /// Its process runs, and was not told to end. `None` in a log that release 0.2.0 stored.
     pub is_live: Option<bool>,
     pub service_id: Option<ServiceId>,
     /// That of its oldest address.

@@ -7,7 +7,6 @@ use splice_map::{Command, FormatVersion, Reply, RouteMap, Scheduler};
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::{
-    Peer,
     consensus::Consensus,
     error::build_unavailable_error,
     json::encode_json,
@@ -49,12 +48,7 @@ impl Consensus {
                 self.confirm_leadership().await?;
                 encode_json(&self.list_members())
             }
-            LeaderRequest::AddMember { actor, peer: Peer { name, address } } => {
-                encode_json(&self.change_member(actor, None, name, Some(address)).await?)
-            }
-            LeaderRequest::RemoveMember { actor, name } => {
-                encode_json(&self.change_member(actor, None, name, None).await?)
-            }
+            LeaderRequest::Unused1(never) | LeaderRequest::Unused2(never) => match never {},
             LeaderRequest::ChangeMember { actor, idempotency_key, name, address } => {
                 encode_json(&self.change_member(actor, idempotency_key, name, address).await?)
             }
@@ -121,8 +115,8 @@ impl Consensus {
         // A new leader may not have applied the upgrade yet.
         if self.replica.map.read().await.format_version() < FormatVersion::CURRENT {
             self.confirm_leadership().await?;
-            // Every peer reads version 2, so the first proposal upgrades a map from release 0.1.0.
-            return Ok(self.replica.map.read().await.format_version().max(FormatVersion::V2));
+            // Every peer reads version 4, so the first proposal upgrades an older stored map.
+            return Ok(self.replica.map.read().await.format_version().max(FormatVersion::V4));
         }
         Ok(FormatVersion::CURRENT)
     }

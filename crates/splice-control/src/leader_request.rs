@@ -27,14 +27,8 @@ pub(crate) enum LeaderRequest {
     ListHosts,
     ListGateways,
     ListMembers,
-    AddMember {
-        actor: String,
-        peer: Peer,
-    },
-    RemoveMember {
-        actor: String,
-        name: String,
-    },
+    Unused1(Unused),
+    Unused2(Unused),
     /// A member without a usable disk asks to be a learner under a new id.
     Rejoin(MemberId, Peer),
     /// A running member asks to be the only voter with its name.
@@ -46,7 +40,7 @@ pub(crate) enum LeaderRequest {
     Diagnose {
         json: String,
     },
-    /// `AddMember`, or without an `address` `RemoveMember`, with an idempotency key.
+    /// Adds the member `name` or, without an `address`, removes it.
     ChangeMember {
         actor: String,
         idempotency_key: Option<String>,
@@ -59,6 +53,10 @@ pub(crate) enum LeaderRequest {
         keys: Vec<AgedTicketKey>,
     },
 }
+
+/// Keeps the index of a variant that no supported release sends.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Unused {}
 
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a batch lives for milliseconds")]
@@ -83,21 +81,7 @@ impl LeaderRequest {
         if let Self::RecordHeartbeats(heartbeats) = &mut self {
             heartbeats.retain(|heartbeat| version.has_variants(heartbeat));
         }
-        if !version.has_variants(&self) {
-            return Err(version.build_upgrade_error());
-        }
-        Ok(match self {
-            Self::ChangeMember { actor, name, address, .. } if version < FormatVersion::V4 => {
-                match address {
-                    Some(address) => Self::AddMember { actor, peer: Peer { name, address } },
-                    None => Self::RemoveMember { actor, name },
-                }
-            }
-            Self::ExchangeTicketKeys { group, .. } if version < FormatVersion::V4 => {
-                Self::GetTicketKeys { group }
-            }
-            request => request,
-        })
+        version.has_variants(&self).then_some(self).ok_or_else(|| version.build_upgrade_error())
     }
 
     /// Returns the time that the request may need beyond an election.
@@ -108,7 +92,7 @@ impl LeaderRequest {
             {
                 60
             }
-            Self::AddMember { .. } | Self::RemoveMember { .. } | Self::ChangeMember { .. } => 20,
+            Self::ChangeMember { .. } => 20,
             Self::Propose { .. } => 2,
             Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),
             _ => 0,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr};
 
 use splice_api::{ApiError, Member};
-use splice_map::{Command, FormatVersion};
+use splice_map::Command;
 
 use crate::{
     Peer,
@@ -31,10 +31,9 @@ impl Consensus {
         address: Option<SocketAddr>,
     ) -> Result<Vec<Member>, ApiError> {
         self.confirm_leadership().await?;
-        let can_record = self.get_format_version().await? >= FormatVersion::V4;
         let call = MemberCall {
             actor,
-            idempotency_key: idempotency_key.filter(|_| can_record),
+            idempotency_key,
             request: serde_json::json!([name, address]).to_string(),
         };
         match address {

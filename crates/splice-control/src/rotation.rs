@@ -11,7 +11,6 @@ use std::{
 
 use parking_lot::Mutex;
 use splice_identity::{CertificateInfo, Identity};
-use splice_map::FormatVersion;
 use splice_proto::id::InstanceId;
 use tokio::time::sleep;
 
@@ -68,10 +67,7 @@ pub(crate) async fn observe_rotation(node: &Node, consensus: &Consensus) {
         let instance_ids = node.instance_certificates.take_report(&issuer_id);
         let ca_pem = node.certificates.credentials.get_ca_pem();
         let mut services = Vec::new();
-        // A node of release 0.3.0 neither sends nor accepts a report.
-        if ca_pem.matches("BEGIN CERTIFICATE").count() > 1
-            && consensus.replica.map.read().await.format_version() >= FormatVersion::V4
-        {
+        if ca_pem.matches("BEGIN CERTIFICATE").count() > 1 {
             let report =
                 DiagnosticRequest::RecordIssuer { issuer_id: issuer_id.clone(), instance_ids };
             if let Err(error) = consensus.call_diagnostics(&report).await {

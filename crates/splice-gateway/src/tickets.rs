@@ -65,11 +65,7 @@ impl Ticketer {
     pub(crate) async fn fetch_keys_periodically(self: Arc<Self>, client: ControlClient) {
         loop {
             let exchange = client.post(path::GATEWAY_TICKET_KEYS).json(&self.list_shared_keys());
-            let keys: TicketKeys = match exchange.send().await {
-                Ok(keys) => keys,
-                // Release 0.3.0 has no exchange.
-                Err(_) => client.get(path::GATEWAY_TICKET_KEYS).send().await.unwrap_or_default(),
-            };
+            let keys: TicketKeys = exchange.send().await.unwrap_or_default();
             self.add_earlier_keys(&keys.earlier_keys);
             self.update_keys(&keys.secrets, Instant::now());
             tokio::time::sleep(FETCH_INTERVAL).await;

@@ -37,9 +37,8 @@ pub(crate) struct Requesters(Vec<UnixStream>);
 
 /// Fails if the node keeps its previous configuration.
 pub fn run_reload(ReloadArguments { pid }: ReloadArguments) -> Result<()> {
-    let mut stream = UnixStream::connect_addr(&get_address(pid)?).with_context(|| {
-        format!("process {pid} is not a node of release 0.3.0 or later in this network namespace")
-    })?;
+    let mut stream = UnixStream::connect_addr(&get_address(pid)?)
+        .with_context(|| format!("process {pid} is not a node in this network namespace"))?;
     let peer: Pid = socket_peercred(&stream)?.pid;
     ensure!(peer.as_raw_pid() == pid, "another process has the reload socket of process {pid}");
     kill_process(peer, Signal::HUP).with_context(|| format!("cannot signal process {pid}"))?;

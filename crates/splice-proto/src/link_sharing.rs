@@ -1,13 +1,13 @@
 //! Carries up to two links on one socket, so that a service's TCP and QUIC tunnels share packets.
 //!
-//! Each link uses one *channel*. The first has channel 0, which needs no marker, so a socket with
-//! only that link is what release 0.2.0 expects. See `journal/link-sharing.md`.
+//! Each link uses one *channel*. The first has channel 0, which needs no marker.
+//! See `journal/link-sharing.md`.
 
 use std::mem;
 
 pub const CHANNEL_COUNT: usize = 2;
 
-/// The encoded `Skip(0)` with one byte of payload, which is a [`Control`]. Release 0.2.0 ignores it.
+/// The encoded `Skip(0)` with one byte of payload, which is a [`Control`].
 const CONTROL_PREFIX: [u8; 5] = [4, 0, 1, 5, 0];
 
 #[derive(Clone, Copy)]
@@ -97,8 +97,7 @@ impl Channels {
         self.is_supported
     }
 
-    /// Returns whether only channel 0 is in use, so that [`Self::for_gateway`] or release 0.2.0
-    /// can continue the socket.
+    /// Returns whether only channel 0 is in use, so that [`Self::for_gateway`] can continue the socket.
     pub fn is_exclusive(&self) -> bool {
         self.states == [State::Open, State::Free] && self.input_channel == 0
     }
@@ -172,7 +171,7 @@ impl Channels {
         }
         if output.len() > start_len {
             self.first_output_channel ^= 1;
-            // Release 0.2.0 accepts a `Skip` only after the `Hello`.
+            // An instance accepts a `Skip` only after the `Hello`.
             if mem::take(&mut self.is_query_due) {
                 Control::Query.encode(output);
             }

@@ -6,7 +6,7 @@ use splice_api::{
     AddMemberRequest, ApiError, AuditEntry, AuditQuery, Committed, ErrorCode, Member, RestoreQuery,
     RestoreResult, Status,
 };
-use splice_map::{Command, FormatVersion, RecoveryStep, RouteMap};
+use splice_map::{Command, RecoveryStep, RouteMap};
 
 use super::{
     body::{Binary, Json, NoBody},
@@ -59,23 +59,11 @@ pub(super) async fn restore_backup(
             .map_err(|error| {
                 ApiError::new(ErrorCode::InvalidRequest, format!("invalid backup: {error}"))
             })?;
-    // Before version 3, every restore applies as a forced one.
-    let can_withhold = call.consensus.read_map().await?.format_version() >= FormatVersion::V3;
-    if dry_run || !(force || can_withhold) {
-        let copy = backup.clone();
-        let preview =
-            call.consensus.replica.read_in_background(move |map| map.preview_restore(copy, force));
-        let result = preview.await?;
-        if dry_run {
-            return Ok(Json::new(&result));
-        }
-        if let Some(action) = result.withheld.first() {
-            let message =
-                format!("the restore would {action}: upgrade every control node, or use force");
-            return Err(ApiError::new(ErrorCode::Refused, message));
-        }
+    if dry_run {
+        let preview = move |map: &RouteMap| map.preview_restore(backup, force);
+        return Ok(Json::new(&call.consensus.replica.read_in_background(preview).await?));
     }
-    let command = match force && can_withhold {
+    let command = match force {
         true => Command::ForceRestore { backup },
         false => Command::Restore { backup },
     };

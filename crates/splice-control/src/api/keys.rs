@@ -6,7 +6,7 @@ use splice_api::{
     ApiError, Committed, ErrorCode, ForceQuery, Key, KeyAdmission, RevocationRequest,
 };
 use splice_identity::{CLOCK_SKEW_ALLOWANCE, Identity};
-use splice_map::{Command, FormatVersion};
+use splice_map::Command;
 use tokio::time::sleep;
 
 use super::{
@@ -74,12 +74,7 @@ pub(super) async fn revoke_keys(
     // A key that is issued after the reply must have a later issue time.
     let delay = sleep(if target.contains('/') { ISSUE_TIME_RESOLUTION } else { Duration::ZERO });
     let command = Command::RevokeKeys { target, kept_key_id, min_issue_time_s };
-    // An earlier version takes a repetition, which has another time, for a different request.
-    let version = call.consensus.replica.map.read().await.format_version();
-    let committed = match version >= FormatVersion::V4 {
-        true => call.write(command).await?,
-        false => call.propose_command(command, None).await?,
-    };
+    let committed = call.write(command).await?;
     delay.await;
     Ok(committed)
 }

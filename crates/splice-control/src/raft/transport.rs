@@ -1,7 +1,7 @@
 //! Calls between control nodes: records over HTTP/2 and mutual TLS, on the API's port.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -33,12 +33,8 @@ pub(crate) const PROBE_PATH: &str = "/raft/probe";
 pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
 
 /// HTTP/2 between two control nodes, by the highest format version that both read.
-const PEER_PROTOCOLS: [(&[u8], FormatVersion); 4] = [
-    (b"splice-control/5", FormatVersion::V5),
-    (b"splice-control/4", FormatVersion::V4),
-    (b"splice-control/3", FormatVersion::V3),
-    (b"splice-control/2", FormatVersion::V2),
-];
+const PEER_PROTOCOLS: [(&[u8], FormatVersion); 2] =
+    [(b"splice-control/5", FormatVersion::V5), (b"splice-control/4", FormatVersion::V4)];
 
 /// The header of a response to a peer that names the release of its sender.
 pub(crate) const RELEASE_HEADER: &str = "splice-release";
@@ -56,6 +52,8 @@ pub(crate) struct Connector {
     /// Calls leave from the listener's IP, so that firewall rules need one address per node.
     source_ip: IpAddr,
     releases: Releases,
+    /// The nodes whose release this one has logged as too old.
+    outdated_peers: Arc<parking_lot::Mutex<HashSet<SocketAddr>>>,
 }
 
 /// What the last response from each address named.
@@ -91,6 +89,17 @@ pub(crate) fn list_protocols(other_protocols: &[&[u8]]) -> Vec<Vec<u8>> {
     peer_protocols.chain(other_protocols).map(|name| name.to_vec()).collect()
 }
 
+/// Returns the format version of the `protocol` that a peer has selected by ALPN.
+fn get_format_version(protocol: Option<&[u8]>) -> io::Result<FormatVersion> {
+    let entry = PEER_PROTOCOLS.iter().find(|(name, _)| protocol == Some(name));
+    entry.map(|(_, version)| *version).ok_or_else(|| {
+        io::Error::other(
+            "the node runs release 0.3.0 or older: upgrade the whole cluster one release at a time \
+             to 0.4.0 before installing this release",
+        )
+    })
+}
+
 impl Connector {
     pub fn new(credentials: &Credentials, source_ip: IpAddr, raft_runtime: Handle) -> Self {
         let mut config = credentials.build_control_client_config();
@@ -100,6 +109,7 @@ impl Connector {
             raft_runtime,
             source_ip,
             releases: Releases::default(),
+            outdated_peers: Arc::default(),
         }
     }
 
@@ -121,11 +131,11 @@ impl Connector {
 
         let server_name = CONTROL_SERVER_NAME.try_into().map_err(io::Error::other)?;
         let stream = self.tls.connect(server_name, socket).await?;
-        let protocol = stream.get_ref().1.alpn_protocol();
-        let format_version = (PEER_PROTOCOLS.iter().find(|(name, _)| protocol == Some(name)))
-            .map(|(_, version)| *version)
-            .ok_or_else(|| {
-                io::Error::other("the node runs release 0.1.0: upgrade it to 0.2.0 first")
+        let format_version =
+            get_format_version(stream.get_ref().1.alpn_protocol()).inspect_err(|error| {
+                if self.outdated_peers.lock().insert(address) {
+                    tracing::error!(%address, %error, "cannot join this control node");
+                }
             })?;
         let chain = stream.get_ref().1.peer_certificates().expect("a server has a certificate");
         let certificate = Arc::new(CertificateInfo::parse(&chain[0]).map_err(io::Error::other)?);
@@ -194,4 +204,11 @@ impl PeerConnection {
         }
         decode_record(&body)
     }
+}
+
+#[test]
+fn peer_without_a_common_protocol_is_refused_with_the_upgrade_path() {
+    assert_eq!(get_format_version(Some(b"splice-control/4")).unwrap(), FormatVersion::V4);
+    let error = get_format_version(Some(b"h2")).unwrap_err();
+    assert!(error.to_string().contains("one release at a time to 0.4.0"), "{error}");
 }

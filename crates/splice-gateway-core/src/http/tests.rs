@@ -266,8 +266,8 @@ fn client_gets_each_byte_of_a_head_once_across_a_probe_and_an_upgrade() {
 }
 
 #[test]
-fn upgrade_keeps_a_probed_client_and_release_0_2_0_resets_it() {
-    for (output, is_reset_expected) in [("", true), ("HT", false), (&OK[..OK.len() - 1], false)] {
+fn upgrade_keeps_a_probed_client() {
+    for output in ["", "HT", &OK[..OK.len() - 1]] {
         let mut exchange = start_exchange(GET);
         exchange.take_probe();
         exchange.half_close = HalfClose::Probed;
@@ -275,8 +275,12 @@ fn upgrade_keeps_a_probed_client_and_release_0_2_0_resets_it() {
         let imported =
             Exchange::import_state(exchange.export_state(), &create_service(1), &create_budget());
         assert!(imported.half_close == HalfClose::Probed, "{output}");
-        let state = TcpRelay::new(Some(exchange.into())).export_state();
-        assert_eq!(matches!(state.output_state, OutputState::Aborted(_)), is_reset_expected);
+        let mut state = TcpRelay::new(Some(exchange.into())).export_state();
+        assert!(state.output_state == OutputState::Open, "{output}");
+        if output.is_empty() {
+            // As release 0.4.0 writes it.
+            state.output_state = OutputState::Aborted(splice_proto::frame::AbortReason::Client(1));
+        }
         let mut relay = TcpRelay::import_state(state, None, Some(imported));
         relay.exchange = None;
         assert!(relay.export_state().output_state == OutputState::Open, "{output}");

@@ -10,9 +10,7 @@ use crate::{
     upgrade::format::{InputState, OutputState, RelayState},
 };
 
-/// Stands for [`Output::Open`] while the client has only the response's first byte. Release 0.2.0
-/// would send that byte again, so it must reset the client. Likewise, release 0.3.0 must reset an
-/// HTTP/2 connection that depends on its filter. Only QUIC has a nonzero code.
+/// Release 0.4.0 writes it for [`Output::Open`] if the exchange has an extension.
 const AWAITING_PROBED_HEAD: OutputState = OutputState::Aborted(AbortReason::Client(1));
 
 impl TcpRelay {
@@ -37,7 +35,6 @@ impl TcpRelay {
                 Input::Ended => InputState::Ended,
             },
             output_state: match output {
-                Output::Open if needs_exchange_extension(&self.exchange) => AWAITING_PROBED_HEAD,
                 Output::Open => OutputState::Open,
                 Output::Finishing => OutputState::Finishing,
                 Output::Finished => OutputState::Finished,

@@ -1,4 +1,4 @@
-//! The core's layouts in transfer format 1, which release 0.2.0 reads and writes.
+//! The core's layouts in transfer format 1, which release 0.4.0 reads and writes.
 //!
 //! The encoding is positional, so these types never change. The working state converts to them.
 
@@ -58,8 +58,8 @@ pub(crate) enum OutputState {
 #[derive(Serialize, Deserialize)]
 pub struct ExchangeState {
     pub(crate) input: ByteBuf,
-    /// From release 0.2.0, the request's authority and path, which nothing reads. Later releases
-    /// write a marker as the authority if the client's half-close was probed, or it speaks HTTP/2.
+    /// The first has a marker if the client's half-close was probed, or it speaks HTTP/2.
+    /// Nothing reads any other value.
     pub(crate) target: (String, String),
     pub(crate) is_head_method: bool,
     pub(crate) is_connect_method: bool,

@@ -37,7 +37,7 @@ pub struct ProcessTable {
 
 struct Process {
     status: PredecessorStatus,
-    /// `None` for a process of release 0.2.0, which sends no summary and exits on a poll.
+    /// `None` until its first summary.
     heartbeat: Option<(Instant, GatewayHeartbeat)>,
     connection_counts: Vec<(ServiceId, u64)>,
     has_answered: bool,

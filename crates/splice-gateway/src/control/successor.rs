@@ -22,7 +22,7 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Events are discarded if no poll collects them, as under a successor of release 0.2.0.
+/// Events are discarded if no poll collects them for this long.
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A `Stop` waits behind the resolution of `control_addresses` for at most this long.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(2);

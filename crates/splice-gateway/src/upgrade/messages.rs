@@ -18,7 +18,7 @@ use crate::{
     tcp::{ClientState, ConnectionState},
 };
 
-/// The encoding is positional, and release 0.2.0 reads only this version. So a type never changes,
+/// The encoding is positional, and release 0.4.0 reads only this version. So a type never changes,
 /// and a new variant goes only to a process that has shown that it reads it.
 pub(super) const FORMAT_VERSION: u32 = 1;
 
@@ -109,8 +109,7 @@ pub(crate) enum Report {
     Status(PredecessorStatus),
     /// A connection that had no tunnel at the commit.
     Connection(Box<ConnectionState>),
-    /// A `ProcessSummary` in JSON. It answers `LoadCredentials` and `Poll`. Release 0.2.0 logs a
-    /// warning, and continues.
+    /// A `ProcessSummary` in JSON. It answers `LoadCredentials` and `Poll`.
     Summary(String),
 }
 

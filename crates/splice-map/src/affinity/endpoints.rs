@@ -36,21 +36,12 @@ impl RouteMap {
 fn describe_endpoints(service: &ServiceRecord, pool: &GatewayPool) -> Endpoints {
     let mut set = pool.resolve_set(service.id(), &service.preferred_gateways);
     set.sort_by_key(|&index| pool[index].steering.weight.load_percent);
-    // Any gateway may get a per-gateway host name, and one of release 0.2.0 knows only one form.
-    let may_embed_label = pool.iter().all(|gateway| {
-        gateway.steering.profile.as_ref().is_some_and(|it| it.wildcard_domains.is_some())
-    });
-    let gateways =
-        set.iter().filter_map(|&index| describe_gateway(service, pool[index], may_embed_label));
+    let gateways = set.iter().filter_map(|&index| describe_gateway(service, pool[index]));
     Endpoints { service: service.spec.name.clone(), gateways: gateways.collect() }
 }
 
 /// Returns `None` if the gateway could bind none of the service's URLs.
-fn describe_gateway(
-    service: &ServiceRecord,
-    gateway: &GatewayRecord,
-    may_embed_label: bool,
-) -> Option<GatewayEndpoint> {
+fn describe_gateway(service: &ServiceRecord, gateway: &GatewayRecord) -> Option<GatewayEndpoint> {
     let profile = gateway.steering.profile.clone().unwrap_or_default();
     let (name, host_label) = (gateway.peer.name.clone(), format_gateway_label(&gateway.peer.name));
     let bound_urls = (service.spec.listen.iter())
@@ -59,7 +50,7 @@ fn describe_gateway(
         return None;
     }
     let urls = bound_urls.flat_map(|url| {
-        let authorities = list_authorities(url, &host_label, &profile, may_embed_label);
+        let authorities = list_authorities(url, &host_label, &profile);
         authorities.into_iter().map(|authority| format_client_url(url, &authority))
     });
     let urls = urls.collect();
@@ -68,12 +59,7 @@ fn describe_gateway(
 }
 
 /// Returns each `HOST:PORT` by which a client reaches `url` on one gateway.
-fn list_authorities(
-    url: &ListenUrl,
-    host_label: &str,
-    profile: &GatewayProfile,
-    may_embed_label: bool,
-) -> Vec<String> {
+fn list_authorities(url: &ListenUrl, host_label: &str, profile: &GatewayProfile) -> Vec<String> {
     let address = url.get_address();
     let (port, is_steerable) = (address.port(), address.ip().is_unspecified());
     let is_covered = |domain: &str| {
@@ -86,9 +72,8 @@ fn list_authorities(
             vec![format!("{host_label}.{name}:{port}")]
         }
         Some(name) => {
-            let is_embeddable = is_steerable
-                && may_embed_label
-                && name.split_once('.').is_some_and(|(_, parent)| is_covered(parent));
+            let is_embeddable =
+                is_steerable && name.split_once('.').is_some_and(|(_, parent)| is_covered(parent));
             let host = is_embeddable.then(|| embed_gateway_label(name, host_label)).flatten();
             vec![format!("{}:{port}", host.as_deref().unwrap_or(name))]
         }

@@ -1,7 +1,8 @@
 //! Versions of the positional encoding that the log, snapshots, backups and control peers use.
 //!
 //! A cluster stays in a version until every control node reads a later one. Until then the map
-//! writes only that version (or version 2, if it was 1), and applies each command exactly as the version's release does.
+//! writes only that version (or version 4, if it was older), and applies each command exactly as the
+//! version's release does. Logs of every version replay.
 //!
 //! | change | rule |
 //! |---|---|

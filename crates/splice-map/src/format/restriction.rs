@@ -1,11 +1,10 @@
-//! Keeps what version 2, 3 or 4 lacks out of a log in that version. No leader writes version 1.
+//! Keeps what version 4 lacks out of a log in that version. No leader writes an older one.
 
-use serde::Serialize;
 use serde_with::ser::SerializeAsWrap;
-use splice_api::{ApiError, ErrorCode, InstanceReport};
+use splice_api::{ApiError, ErrorCode};
 
 use super::{FormatVersion, Stored};
-use crate::{Command, Decision, snapshot::read_version_number};
+use crate::{Command, snapshot::read_version_number};
 
 impl Command {
     /// Returns the command as `version` can carry it. What a newer node reports beyond that is
@@ -15,37 +14,24 @@ impl Command {
             return Ok(self);
         }
         let is_supported = match &mut self {
-            Self::Schedule(decision) if version < FormatVersion::V4 => {
-                has_decision(version, decision)
-            }
-            Self::Schedule(decision) => version.has_variants(decision),
             Self::AgentReports { reports, .. } => {
-                reports.retain(|report| {
-                    has_variant(version, &SerializeAsWrap::<_, Stored>::new(report), [6, 6])
-                });
+                reports.retain(|it| version.has_variants(&SerializeAsWrap::<_, Stored>::new(it)));
                 true
             }
             Self::InstanceReports { reports, .. } => {
-                reports.retain(|report| {
-                    has_variant(version, &SerializeAsWrap::<_, Stored>::new(report), [12, 18])
-                });
-                for report in reports.iter_mut().filter(|_| version < FormatVersion::V4) {
-                    if let InstanceReport::Aborted { is_service_fault, stall_us, .. } = report {
-                        (*is_service_fault, *stall_us) = (false, None);
-                    }
-                }
+                reports.retain(|it| version.has_variants(&SerializeAsWrap::<_, Stored>::new(it)));
                 true
             }
-            Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => {
-                version.has_variants(&self)
-            }
-            Self::Restore { backup } => {
+            Self::Schedule(_)
+            | Self::RegisterHost { .. }
+            | Self::RegisterGateway { .. }
+            | Self::Join { .. } => version.has_variants(&self),
+            Self::Restore { backup } | Self::ForceRestore { backup } => {
                 !read_version_number(backup).is_ok_and(|found| found > version as u8)
             }
-            Self::Template(command) if !has_variant(version, command, [4, 4]) => false,
             _ => {
                 let decoded = version.decode_value::<Self>(&version.encode_value(&self));
-                has_variant(version, &self, [31, 32]) && decoded.is_ok_and(|it| it == self)
+                version.has_variants(&self) && decoded.is_ok_and(|it| it == self)
             }
         };
         is_supported.then_some(self).ok_or_else(|| version.build_upgrade_error())
@@ -61,24 +47,4 @@ impl FormatVersion {
         );
         ApiError::new(ErrorCode::Refused, message)
     }
-}
-
-fn has_decision(version: FormatVersion, decision: &Decision) -> bool {
-    match decision {
-        Decision::Recover(step) => has_variant(version, step, [12, 13]),
-        Decision::ChangeOwnership { step, .. } => has_variant(version, step, [3, 3]),
-        Decision::Watch(step) => has_variant(version, step, [3, 5]),
-        Decision::Replicate { step, .. } => has_variant(version, step, [0, 6]),
-        Decision::Steer(step) => has_variant(version, step, [4, 4]),
-        _ => has_variant(version, decision, [19, 20]),
-    }
-}
-
-/// `variant_counts` are the numbers of variants that the enum has in versions 2 and 3.
-fn has_variant(version: FormatVersion, value: &impl Serialize, variant_counts: [u8; 2]) -> bool {
-    if version >= FormatVersion::V4 {
-        return version.has_variants(value);
-    }
-    let variant_count = variant_counts[usize::from(version >= FormatVersion::V3)];
-    FormatVersion::CURRENT.encode_value(value)[0] < variant_count
 }

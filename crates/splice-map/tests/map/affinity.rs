@@ -195,14 +195,12 @@ fn urls_have_only_names_that_the_gateway_has_a_certificate_for() {
     let urls = names.map(|name| format!("tls://0.0.0.0:1?server_name={name}"));
     let plain_url = "ws://0.0.0.0:2?server_name=a.test";
     create_service_at(&mut fleet, "match", &[&urls[0], &urls[1], &urls[2], &urls[3], plain_url]);
-    for (gateway, second_name) in [("g0", "m-1.play.test"), ("g1", "m-1--via--g0.play.test")] {
-        let set_domains =
-            |it: &mut GatewayProfile| it.wildcard_domains = Some(vec!["play.test".into()]);
-        let names = ["via--g0.play.test", second_name, "a.b.play.test", &long_name];
-        let mut expected = Vec::from(names.map(|name| format!("tls://{name}:1")));
-        expected.push("ws://via--g0.a.test:2".into());
-        assert_eq!(list_urls_after(&mut fleet, gateway, set_domains), Some(expected));
-    }
+    let set_domains =
+        |it: &mut GatewayProfile| it.wildcard_domains = Some(vec!["play.test".into()]);
+    let names = ["via--g0.play.test", "m-1--via--g0.play.test", "a.b.play.test", &long_name];
+    let mut expected = Vec::from(names.map(|name| format!("tls://{name}:1")));
+    expected.push("ws://via--g0.a.test:2".into());
+    assert_eq!(list_urls_after(&mut fleet, "g0", set_domains), Some(expected));
     let listen = vec!["tls://0.0.0.0:1?server_name=a--via--b.test".parse().unwrap()];
     let spec = ServiceSpec { name: "reserved".into(), listen, ..ServiceSpec::default() };
     assert!(fleet.apply(Command::CreateService(spec)).unwrap_err().message.contains("reserved"));

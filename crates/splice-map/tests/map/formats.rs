@@ -63,7 +63,7 @@ fn released_logs_replay_to_the_released_snapshots() {
             let proposal: Proposal = version.decode_value(&encoded).unwrap();
             assert_eq!(version.encode_value(&proposal), encoded);
             let command = proposal.command.clone();
-            if version > FormatVersion::V1 && !matches!(command, Command::Restore { .. }) {
+            if version == FormatVersion::V4 && !matches!(command, Command::Restore { .. }) {
                 assert_eq!(command.clone().restrict_to_version(version), Ok(command.clone()));
             }
             map.apply_logged(version, proposal);

@@ -68,7 +68,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
     }
 
     /// Selects the long logs for [`Self::write_logs`], and returns the size of their frames that the
-    /// target of the current move has no copy of. Release 0.2.0 cannot be that target.
+    /// target of the current move has no copy of.
     pub fn select_logs(&mut self) -> usize {
         let Phase::Holding(Some(handover)) = &mut self.phase else { return 0 };
         self.tunnels.values().map(|owned| handover.sent_logs.select_log(&owned.tunnel)).sum()

@@ -8,9 +8,9 @@ use crate::{
 
 /// The QUIC application error code of a failure that has no code from the service.
 pub const GATEWAY_ERROR_CODE: u64 = 0x5350;
-/// The payload that makes `Credit(0)` a drain request. An instance of release 0.2.0 ignores it.
+/// The payload that makes `Credit(0)` a drain request.
 pub(super) const DRAIN_REQUEST: &[u8] = &[1];
-/// The payload that makes `Credit(0)` a resume request. An instance of release 0.3.0 ignores it.
+/// The payload that makes `Credit(0)` a resume request.
 pub(super) const RESUME_REQUEST: &[u8] = &[2];
 
 impl<T> Tunnel<T> {

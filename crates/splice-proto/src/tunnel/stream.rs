@@ -14,7 +14,7 @@ pub(super) enum SendState {
     /// `Finish` follows the backlog.
     Finishing,
     Ended,
-    /// `Abort` follows the backlog. Release 0.2.0 refuses a checkpoint while a stream is in it.
+    /// `Abort` follows the backlog.
     Aborting,
 }
 

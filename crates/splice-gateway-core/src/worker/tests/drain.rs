@@ -1,4 +1,4 @@
-//! The paced drain. The fixture's instances ignore its requests, as those of release 0.2.0 do.
+//! The paced drain. The fixture's instances ignore its requests.
 
 use std::{sync::Arc, time::Duration};
 
