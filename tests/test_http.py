@@ -120,7 +120,7 @@ def test_body_over_the_limit_gets_status_413(service: Service) -> None:
 def test_pipelined_request_reaches_only_the_service_that_it_names(service: Service) -> None:
     listen = f"--listen=ws://0.0.0.0:{service.ports['ws']}/other"
     command = wrap_in_sidecar(
-        build_python_command(Path(__file__).with_name("version_2_service.py"))
+        build_python_command(Path(__file__).with_name("version_3_service.py"))
     )
     service.cluster.run_command(
         "service", "create", f"{service.name}-other", listen, "--", *command

@@ -312,14 +312,14 @@ def leave_queued_messages(service: Service, connection_count: int) -> None:
                 client.recv(TIMEOUT_S)
 
 
-def test_version_2_program_is_served_and_moved(cluster: Cluster) -> None:
-    command = build_python_command(Path(__file__).with_name("version_2_service.py"))
-    port = cluster.create_service("version-2", "ws", command=wrap_in_sidecar(command))["ws"]
+def test_version_3_program_is_served_and_moved(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("version_3_service.py"))
+    port = cluster.create_service("version-3", "ws", command=wrap_in_sidecar(command))["ws"]
     with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as client:
         for index in range(3):
             message = bytes([index]) * 600_000  # Exceeds an input quota.
             client.send(message)
-            cluster.run_command("move", "version-2")
+            cluster.run_command("move", "version-3")
             assert client.recv(TIMEOUT_S) == message
 
 

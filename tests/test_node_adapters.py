@@ -1,6 +1,7 @@
 """Blocked, forced and finished services on the Node adapters."""
 
 import json
+import socket
 import urllib.request
 from pathlib import Path
 
@@ -16,6 +17,11 @@ from differential.driver import MovableServer, Program, run_redis
 from sidecar_commands import build_node_command
 
 TIMEOUT_S = 30
+UPGRADE_REQUEST = (
+    b"GET /socket.io/?EIO=4&transport=websocket HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\n"
+    b"Connection: Upgrade\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n"
+    b"Sec-WebSocket-Version: 13\r\n\r\n"
+)
 
 
 def create_service(cluster: Cluster, name: str, framework: str) -> str:
@@ -162,3 +168,30 @@ def test_polling_client_gets_its_output_before_the_finish(cluster: Cluster) -> N
         '42["message","count 1"]',
         '42["message","last"]',
     ]
+
+
+@pytest.mark.parametrize(
+    ("framework", "messages"), [("ws", ["tick"]), ("socket.io", ["40", '42["message","tick"]'])]
+)
+def test_message_that_a_fin_directly_follows_is_answered(
+    cluster: Cluster, framework: str, messages: list[str]
+) -> None:
+    host, port = create_service(cluster, f"fin-{len(messages)}", framework).split(":")
+    *setup_frames, last_frame = (
+        Frame(Opcode.TEXT, message.encode()).serialize(mask=True) for message in messages
+    )
+    for _ in range(30):
+        with socket.create_connection((host, int(port)), TIMEOUT_S) as client:
+            reader = client.makefile("rb")
+            client.sendall(UPGRADE_REQUEST)
+            while reader.readline().strip():
+                pass
+            for frame in setup_frames:
+                client.sendall(frame)
+                for _ in ("open", "connect"):
+                    reader.read(reader.read(2)[1])
+            # MSG_MORE puts the frame and the FIN in one segment.
+            client.sendall(last_frame, socket.MSG_MORE)
+            client.shutdown(socket.SHUT_WR)
+            with reader:
+                assert b"tock" in reader.read()

@@ -1,8 +1,8 @@
 """The Python library's part in aborted and forced moves, against a scripted sidecar."""
 
 import asyncio
-import contextlib
 import itertools
+import json
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -42,25 +42,32 @@ def run_scenario(
     return asyncio.run(asyncio.wait_for(run_instance(), TIMEOUT_S))
 
 
+async def set_timeouts(instance: LocalInstance, **timeouts_ms: int) -> None:
+    await instance.send_event(Event.VERSION, 4, json.dumps(timeouts_ms))
+
+
 @pytest.mark.parametrize("step", [Event.DRAIN, Event.FREEZE])
-def test_aborted_step_ends_although_its_hook_suppresses_the_cancellation(step: Event) -> None:
-    class Suppressing(Echo):
+def test_aborted_step_does_not_continue_after_its_hook(step: Event) -> None:
+    class Waiting(Echo):
         async def handle_drain(self) -> None:
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.Future()
+            await can_return.wait()
 
         handle_freeze = handle_drain
 
     async def abort_move(instance: LocalInstance) -> None:
+        await set_timeouts(instance, freeze_hook_ms=10)
         for event in (Event.PREPARE, step, Event.RESUME):
             await instance.send_event(event)
-            await instance.wait_until_idle()
+            await asyncio.sleep(0.01)
+        can_return.set()
+        await instance.wait_until_idle()
         await asyncio.sleep(0.3)  # A step that continues would freeze the service meanwhile.
         assert instance._replies.get_nowait().type == Reply.FAILED
         assert instance._replies.empty()
         await instance.send_event(Event.DATA, 1, b"a")
 
-    assert run_scenario(Suppressing, abort_move) == [(Command.SEND_BINARY, 1, b"a")]
+    can_return = asyncio.Event()
+    assert run_scenario(Waiting, abort_move) == [(Command.SEND_BINARY, 1, b"a")]
 
 
 @pytest.mark.parametrize("is_async", [False, True])
@@ -92,6 +99,7 @@ def test_forced_move_waits_for_a_young_handler() -> None:
     async def force_move(instance: LocalInstance) -> None:
         await instance.copy_parts(Event.PREPARE, 1)
         await instance.send_event(Event.BINARY_MESSAGE, 1, b"a")
+        await instance.request_answer(Event.QUIESCE, {})
         await instance.request_answer(Event.FREEZE, {})
 
     assert run_scenario(Slow, force_move) == [(Command.SEND_BINARY, 1, b"a")]
@@ -157,13 +165,23 @@ def test_only_a_handler_that_awaits_an_event_is_overtaken_by_writable(
     assert payloads == [b"writable", b"end", b"end", b"writable"]
 
 
-async def start_forced_drain(instance: LocalInstance, freeze_timeout_ms: int) -> None:
+async def start_forced_quiesce(instance: LocalInstance, interrupt_ms: int = 400) -> None:
+    """No work becomes old, so a wait for its age fails the test."""
+    await set_timeouts(instance, blocking_age_ms=2000 * TIMEOUT_S, interrupt_ms=interrupt_ms)
     await instance.copy_parts(Event.PREPARE, 1)
-    await instance.send_event(Event.DRAIN, freeze_timeout_ms)
+    await instance.send_event(Event.QUIESCE)
+
+
+async def quiesce_with_waiting_handler(instance: LocalInstance, early_tick: asyncio.Event) -> None:
+    """The handler of stream 1 ends after `Quiesce`, and that of stream 2 goes on."""
+    await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
+    await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+    await start_forced_quiesce(instance)
+    early_tick.set()
 
 
 @pytest.mark.parametrize("is_aborted", [False, True])
-def test_forced_drain_ends_handlers_and_withholds_new_input(is_aborted: bool) -> None:
+def test_forced_quiesce_ends_handlers_and_withholds_new_input(is_aborted: bool) -> None:
     class Slow(Echo):
         async def handle_message(self, stream: int, message: Message) -> None:
             await asyncio.sleep(0.3)
@@ -172,8 +190,8 @@ def test_forced_drain_ends_handlers_and_withholds_new_input(is_aborted: bool) ->
     async def force_move(instance: LocalInstance) -> None:
         for _ in range(5):
             await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
-        await start_forced_drain(instance, 10)
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await start_forced_quiesce(instance, 4)
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
         assert b"late" in (await instance.request_answer(Event.CHECKPOINT, {})).payload
         assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
@@ -186,25 +204,21 @@ def test_forced_drain_ends_handlers_and_withholds_new_input(is_aborted: bool) ->
     assert ((Command.SEND_BINARY, 2, b"late") in commands) == is_aborted
 
 
-def test_forced_pause_ends_a_young_background_hold(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("splice_sdk._blockers.DRAIN_TIMEOUT_S", 2 * TIMEOUT_S)
+def test_forced_pause_ends_a_young_background_hold() -> None:
 
     class Holding(Echo):
         def handle_freeze(self) -> None:
             self.context.hold()
 
     async def force_move(instance: LocalInstance) -> None:
-        await start_forced_drain(instance, 1000)
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await start_forced_quiesce(instance)
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         assert (await instance.request_answer(Event.FREEZE, {})).type == Reply.SNAPSHOT
 
     run_scenario(Holding, force_move)
 
 
-def test_forced_drain_calls_handle_freeze_once_for_a_handler_that_waits_for_an_event(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr("splice_sdk._blockers.DRAIN_TIMEOUT_S", 2 * TIMEOUT_S)
+def test_forced_quiesce_calls_handle_freeze_once_for_a_handler_that_waits_for_an_event() -> None:
 
     class Ticking(Echo):
         async def handle_message(self, stream: int, message: Message) -> None:
@@ -216,12 +230,8 @@ def test_forced_drain_calls_handle_freeze_once_for_a_handler_that_waits_for_an_e
             ticks[2].set()
 
     async def force_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
-        await start_forced_drain(instance, 1000)
-        await asyncio.sleep(0.05)
-        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
-        ticks[1].set()
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await quiesce_with_waiting_handler(instance, ticks[1])
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         await instance.request_answer(Event.FREEZE, {})
 
     ticks = {1: asyncio.Event(), 2: asyncio.Event()}
@@ -229,18 +239,41 @@ def test_forced_drain_calls_handle_freeze_once_for_a_handler_that_waits_for_an_e
     assert [it.payload for it in commands] == [b"early", b"freeze", b"late"]
 
 
-def test_forced_drain_withholds_no_input_of_a_service_with_only_synchronous_handlers() -> None:
+def test_forced_quiesce_waits_for_the_first_awaitable_of_a_process() -> None:
+    class Login(Echo):
+        def handle_message(self, stream: int, message: Message) -> Awaitable[None]:
+            return asyncio.sleep(0.6)
+
     async def force_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.DATA, 1, b"early")
-        await start_forced_drain(instance, 1000)
-        assert (await instance._replies.get()).type == Reply.DRAINED
-        await instance.send_event(Event.DATA, 1, b"late")
+        await instance.request_answer(Event.DRAIN, await instance.copy_parts(Event.PREPARE, 1))
+        await instance.send_event(Event.BINARY_MESSAGE, 1)
+        await instance.request_answer(Event.QUIESCE, {})
+        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
+        assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
+
+    assert run_scenario(Login, force_move) == []
+
+
+@pytest.mark.parametrize("needs_input", [False, True])
+def test_forced_quiesce_gives_up_only_a_handler_that_needs_input(needs_input: bool) -> None:
+    class Game(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            has_played[stream].set()
+            await (has_played[stream + 1].wait() if needs_input else asyncio.sleep(1.5))
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.send_event(Event.BINARY_MESSAGE, 1)
+        await start_forced_quiesce(instance)
+        await asyncio.sleep(0.05)
+        await instance.send_event(Event.BINARY_MESSAGE, 2)
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         await instance.request_answer(Event.FREEZE, {})
 
-    assert [it.payload for it in run_scenario(Echo, force_move)] == [b"early", b"late"]
+    has_played = [asyncio.Event() for _ in range(4)]
+    assert run_scenario(Game, force_move) == [(Command.INTERRUPT, 2, b"")] * needs_input
 
 
-def test_forced_drain_withholds_input_although_no_handler_is_running() -> None:
+def test_forced_quiesce_withholds_input_although_no_handler_is_running() -> None:
     class Asynchronous(Echo):
         async def handle_message(self, stream: int, message: Message) -> None:
             await asyncio.sleep(0)
@@ -248,18 +281,15 @@ def test_forced_drain_withholds_input_although_no_handler_is_running() -> None:
     async def force_move(instance: LocalInstance) -> None:
         await instance.send_event(Event.BINARY_MESSAGE, 2, b"early")
         await instance.wait_until_idle()
-        await start_forced_drain(instance, 1000)
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await start_forced_quiesce(instance)
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         await instance.send_event(Event.DATA, 1, b"late")
         assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
 
     assert run_scenario(Asynchronous, force_move) == []
 
 
-def test_forced_drain_delivers_the_timer_that_a_handler_waits_for(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr("splice_sdk._blockers.DRAIN_TIMEOUT_S", 2 * TIMEOUT_S)
+def test_forced_quiesce_delivers_the_timer_that_a_handler_waits_for() -> None:
 
     class Ticking(Echo):
         async def handle_message(self, stream: int, message: Message) -> None:
@@ -270,15 +300,11 @@ def test_forced_drain_delivers_the_timer_that_a_handler_waits_for(
             ticks[key].set()
 
     async def force_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
-        await start_forced_drain(instance, 1000)
-        await asyncio.sleep(0.05)
-        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
-        ticks[1].set()
+        await quiesce_with_waiting_handler(instance, ticks[1])
         while instance._dispatcher._clients.scheduler._resumed.is_set():
             await asyncio.sleep(0.01)
         await instance.send_event(Event.TIMER, 2)
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        assert (await instance._replies.get()).type == Reply.QUIESCED
 
     ticks = {1: asyncio.Event(), 2: asyncio.Event()}
     assert [it.payload for it in run_scenario(Ticking, force_move)] == [b"early", b"late"]
@@ -316,7 +342,7 @@ def test_withheld_timer_does_not_fire_after_its_cancellation_or_replacement(
     assert fired_keys == [3]
 
 
-def test_no_client_event_follows_the_freeze_hook_of_a_forced_drain() -> None:
+def test_no_client_event_follows_the_freeze_hook_of_a_forced_quiesce() -> None:
     class Waiting(Echo):
         async def handle_message(self, stream: int, message: Message) -> None:
             await ticks[stream].wait()
@@ -331,12 +357,8 @@ def test_no_client_event_follows_the_freeze_hook_of_a_forced_drain() -> None:
             closed_ids.append(connection)
 
     async def force_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
-        await start_forced_drain(instance, 1000)
-        await asyncio.sleep(0.05)
-        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
-        ticks[1].set()
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await quiesce_with_waiting_handler(instance, ticks[1])
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         events = [(Event.CLOSE, 3), (Event.CONNECTION_OPEN, 4), (Event.CONNECTION_CLOSE, 4)]
         for event, frame_id in events:
             await instance.send_event(event, frame_id, b"{}")
@@ -362,12 +384,8 @@ def test_hold_of_an_early_freeze_hook_does_not_block_a_checkpoint() -> None:
             ticks[2].set()
 
     async def force_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
-        await start_forced_drain(instance, 1000)
-        await asyncio.sleep(0.05)
-        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
-        ticks[1].set()
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await quiesce_with_waiting_handler(instance, ticks[1])
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         for step in (Event.CHECKPOINT, Event.FREEZE):
             assert (await instance.request_answer(step, {})).type == Reply.SNAPSHOT
 
@@ -375,14 +393,14 @@ def test_hold_of_an_early_freeze_hook_does_not_block_a_checkpoint() -> None:
     run_scenario(Holding, force_move)
 
 
-def test_forced_drain_withholds_the_input_of_an_async_handler_that_has_never_run() -> None:
+def test_forced_quiesce_withholds_the_input_of_an_async_handler_that_has_never_run() -> None:
     class Asynchronous(Echo):
         async def handle_message(self, stream: int, message: Message) -> None:
             pass
 
     async def force_move(instance: LocalInstance) -> None:
-        await start_forced_drain(instance, 1000)
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await start_forced_quiesce(instance)
+        assert (await instance._replies.get()).type == Reply.QUIESCED
         await instance.send_event(Event.BINARY_MESSAGE, 1, b"late")
         assert b"late" in (await instance.request_answer(Event.FREEZE, {})).payload
 
@@ -405,11 +423,7 @@ def test_checkpoint_waits_for_an_early_freeze_hook() -> None:
             self.is_flushed = True
 
     async def force_move(instance: LocalInstance) -> None:
-        await instance.send_event(Event.BINARY_MESSAGE, 1, b"early")
-        await start_forced_drain(instance, 1000)
-        await asyncio.sleep(0.05)
-        await instance.send_event(Event.BINARY_MESSAGE, 2, b"late")
-        ticks[1].set()
+        await quiesce_with_waiting_handler(instance, ticks[1])
         await ticks[2].wait()
         await instance.send_event(Event.CHECKPOINT)
         replies = dict([(await instance._replies.get())[::2] for _ in range(2)])
@@ -467,8 +481,7 @@ def test_abort_lets_handle_freeze_finish_before_handle_abort() -> None:
 
     async def abort_move(instance: LocalInstance) -> None:
         await instance.copy_parts()
-        await instance.send_event(Event.DRAIN, TIMEOUT_S * 1000)
-        assert (await instance._replies.get()).type == Reply.DRAINED
+        await set_timeouts(instance, freeze_hook_ms=TIMEOUT_S * 1000)
         await instance.send_event(Event.FREEZE)
         await has_started.wait()
         await instance.send_event(Event.RESUME)

@@ -1,4 +1,4 @@
-"""Only the sidecar's own child may act as its service."""
+"""The sidecar's own child can connect to its socket, and no other process can."""
 
 import contextlib
 import socket
@@ -30,3 +30,11 @@ def test_process_outside_the_instance_is_disconnected(cluster: Cluster, tmp_path
             assert outsider.recv(1) == b""
             assert Path(outsider.getpeername()).exists(), "the sidecar must still be waiting"
         creation.result()
+
+
+def test_service_starts_with_a_long_temporary_directory(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / ("d" * 120)
+    directory.mkdir()
+    command = wrap_in_sidecar(build_example_command("python", "ledger"))
+    cluster.create_service("long-path", "tcp", command=["env", f"TMPDIR={directory}", *command])
+    assert list(directory.iterdir()) == []

@@ -10,4 +10,4 @@
 
 **Cost:** A handler that waits for a close or an answer must be ended by the hook, as in a pause.
 
-**Tests:** "no client event follows the handleFreeze of a forced drain" in `sdk/typescript/test/forced-drain.test.ts`, and the same in `tests/test_python_handover.py`.
+**Tests:** "no client event follows the handleFreeze of a forced drain" in `sdk/typescript/test/quiescence.test.ts`, and the same in `tests/test_python_handover.py`.

@@ -14,4 +14,4 @@
 
 **Failed attempt:** The Python library withheld input only after it had copied the parts that were dirty at the drain's end. The script's stall fell to 0.17 s. But when each of its requests also changed two parts, the next round stalled clients for 2.5 s. That would only have hidden the bug from the script, so it was not kept.
 
-**Tests:** "a forced drain withholds no input of a service with only synchronous handlers" in `sdk/typescript/test/forced-drain.test.ts`, and the same in `tests/test_python_handover.py`. The tests of withheld input and timers now run one asynchronous handler first.
+**Tests:** "a forced drain withholds no input of a service with only synchronous handlers" in `sdk/typescript/test/quiescence.test.ts`, and the same in `tests/test_python_handover.py`. The tests of withheld input and timers now run one asynchronous handler first.

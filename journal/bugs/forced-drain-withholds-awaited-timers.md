@@ -10,4 +10,4 @@
 
 **Cost:** The stall can be the sum of the slowest client's handler and the slowest timer's handler. A handler that waits for another client's input, in a service with no freeze hook, still lasts until it is 5 s old: nothing tells it from one that waits for I/O.
 
-**Tests:** `sdk/typescript/test/forced-drain.test.ts`, and `test_forced_drain_delivers_the_timer_that_a_handler_waits_for` in `tests/test_python_handover.py`.
+**Tests:** `sdk/typescript/test/quiescence.test.ts`, and `test_forced_drain_delivers_the_timer_that_a_handler_waits_for` in `tests/test_python_handover.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** In a forced move, the input of any service also waits for the copy rounds between the drain and the pause.
 
-**Tests:** "a forced drain withholds input although no handler is running" in `sdk/typescript/test/forced-drain.test.ts`, and the same in `tests/test_python_handover.py`.
+**Tests:** "a forced drain withholds input although no handler is running" in `sdk/typescript/test/quiescence.test.ts`, and the same in `tests/test_python_handover.py`.

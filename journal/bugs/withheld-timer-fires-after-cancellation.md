@@ -10,4 +10,4 @@
 
 **Cost:** One lookup for each call.
 
-**Tests:** "a withheld timer does not fire after its cancellation or replacement" in `sdk/typescript/test/forced-drain.test.ts`, and the same in `tests/test_python_handover.py`.
+**Tests:** "a withheld timer does not fire after its cancellation or replacement" in `sdk/typescript/test/quiescence.test.ts`, and the same in `tests/test_python_handover.py`.

@@ -2,7 +2,8 @@
 
 from async_cases import DELAY_S, ECHO_REPLY, ECHO_REQUEST
 from fake_sidecar import FakeSidecar, Frame, build_instruction
-from fixtures import activate_service, build_snapshot
+from fixtures import activate_service, build_snapshot, copy_ahead
+from hook_cases import abort_inside_hook, start_hook
 
 
 def check_checkpoint_sends_changed_parts_and_runs_no_hook(sidecar: FakeSidecar) -> None:
@@ -13,7 +14,7 @@ def check_checkpoint_sends_changed_parts_and_runs_no_hook(sidecar: FakeSidecar) 
         Frame("Track", 1),
         Frame("Copy"),
     )
-    sidecar.expect_frames(Frame("Part", 1, b"a"), Frame("Copied"))
+    sidecar.expect_frames(Frame("Part", 1, b"a"), Frame("Copied", 0, bytes(8)))
     for key in (2, 3):
         sidecar.send_frames(build_instruction("set_part", key, "b"), Frame("Checkpoint"))
         sidecar.expect_frames(Frame("Part", key, b"b"), build_snapshot())
@@ -50,3 +51,38 @@ def check_service_continues_after_a_failed_checkpoint(sidecar: FakeSidecar) -> N
     sidecar.expect_frames(ECHO_REPLY)
     sidecar.send_frames(Frame("Track", 1), Frame("Checkpoint"))
     sidecar.expect_frames(build_snapshot())
+
+
+def check_checkpoint_waits_for_the_drain_hook(sidecar: FakeSidecar) -> None:
+    activate_service(sidecar)
+    sidecar.send_frames(Frame("Track", 1))
+    start_hook(sidecar, "drain")
+    sidecar.send_frames(Frame("Checkpoint"))
+    sidecar.expect_silence()
+    sidecar.send_frames(build_instruction("continue"))
+    sidecar.expect_report("drain_end")
+    assert {sidecar.read_frame(), sidecar.read_frame()} == {Frame("Drained"), build_snapshot()}
+
+
+def check_checkpoint_fails_inside_an_overdue_freeze_hook(sidecar: FakeSidecar) -> None:
+    activate_service(sidecar)
+    sidecar.send_frames(Frame("Track", 1))
+    abort_inside_hook(sidecar, "freeze")
+    sidecar.send_frames(Frame("Checkpoint"))
+    assert sidecar.read_frame().type == "Failed"
+    sidecar.send_frames(Frame("Track", 0), ECHO_REQUEST, Frame("Track", 1), Frame("Copy"))
+    sidecar.expect_frames(ECHO_REPLY)
+    sidecar.expect_silence()
+    sidecar.send_frames(build_instruction("continue"))
+    sidecar.expect_report("freeze_end")
+    sidecar.expect_report("abort")
+    sidecar.send_frames(Frame("Checkpoint"))
+    sidecar.expect_frames(Frame("Copied", 0, bytes(8)), build_snapshot())
+
+
+def check_checkpoint_does_not_wait_until_the_service_is_drained(sidecar: FakeSidecar) -> None:
+    activate_service(sidecar)
+    sidecar.send_frames(Frame("Track", 1), build_instruction("set_state", "undrained"))
+    copy_ahead(sidecar, {})
+    sidecar.send_frames(Frame("Drain"), Frame("Checkpoint"))
+    sidecar.expect_frames(build_snapshot(b"undrained"))

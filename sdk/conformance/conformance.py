@@ -11,9 +11,10 @@ from typing import Any
 import adapter_cases
 import async_cases
 import checkpoint_cases
+import hook_cases
 import http_cases
+import move_cases
 import protocol_cases
-import version_3_cases
 from fake_sidecar import start_service
 
 CHECKPOINTS_FLAG = 16
@@ -39,8 +40,7 @@ def select_library_modules(command: list[str]) -> list[ModuleType]:
     """Return the cases for what the service's hello offers."""
     with start_service(command) as sidecar:
         return [
-            *[protocol_cases, async_cases, http_cases],
-            *([version_3_cases] if sidecar.version >= 3 else []),
+            *[protocol_cases, async_cases, http_cases, move_cases, hook_cases],
             *([checkpoint_cases] if sidecar.flags & CHECKPOINTS_FLAG else []),
         ]
 

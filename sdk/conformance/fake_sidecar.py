@@ -4,6 +4,7 @@ It shares no code with any library, so that a mistake in one cannot hide in both
 """
 
 import contextlib
+import itertools
 import json
 import os
 import select
@@ -16,7 +17,19 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 TIMEOUT_S = 20
-MAX_VERSION = 3
+VERSION = 4
+# The payload of `Version`. The library applies the default of any timeout that is absent.
+TIMEOUTS = {"freeze_hook_ms": 1000, "interrupt_ms": 2000, "input_stall_ms": 300, "unassigned_ms": 1}
+# By request: the answer that reports its success.
+ANSWERS = {
+    "Copy": "Copied",
+    "Drain": "Drained",
+    "Quiesce": "Quiesced",
+    "Freeze": "Snapshot",
+    "Checkpoint": "Snapshot",
+    "Sync": "Synced",
+    "Restore": "Restored",
+}
 HEADER = struct.Struct("<IBQ")
 INSTRUCTION_STREAM = 2
 GOLDEN_FILE = Path(__file__).parent / "golden/version-1.txt"
@@ -40,6 +53,7 @@ EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {
     "Drain": 40,
     "Track": 41,
     "Checkpoint": 42,
+    "Quiesce": 43,
     "Unassigned": 63,
 }
 SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()} | {
@@ -52,6 +66,7 @@ SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.item
     88: "Interrupt",
     105: "Drained",
     106: "Refused",
+    107: "Quiesced",
 }
 
 
@@ -75,14 +90,15 @@ class FakeSidecar:
         self.command = command
         self.connection = connection
         self.process = process
-        self.version = 0
         self.flags = 0
         self.move_blocker = b""
         self.received_frames: set[bytes] = set()
+        self._request_ids = itertools.count(2**40)
+        self._unanswered_requests: dict[int, str] = {}
 
     def send_frames(self, *frames: Frame) -> None:
-        """Send `frames` in one write."""
-        self.connection.sendall(b"".join(frame.encode() for frame in frames))
+        """Send `frames` in one write. Each request gets a new id."""
+        self.connection.sendall(b"".join(self._number_request(it).encode() for it in frames))
 
     def read_frame(self) -> Frame:
         """Return the next frame but `SetMoveBlocker`, which a library sends at its own times."""
@@ -91,13 +107,20 @@ class FakeSidecar:
         return frame
 
     def read_any_frame(self) -> Frame:
+        """An answer's request id is checked, and then replaced by 0."""
         header = self._read_bytes(HEADER.size)
         length, number, frame_id = HEADER.unpack(header)
         payload = self._read_bytes(length)
-        self.received_frames.add(header + payload)
-        if SERVICE_TYPE_NAMES[number] == "SetMoveBlocker":
+        name = SERVICE_TYPE_NAMES[number]
+        if name in (*ANSWERS.values(), "Failed", "Refused"):
+            request = self._unanswered_requests.pop(frame_id, None)
+            assert request, f"{name} has id {frame_id}, but {self._unanswered_requests} are pending"
+            assert name in (ANSWERS[request], "Failed", "Refused"), f"{name} answers {request}"
+            frame_id = 0
+        self.received_frames.add(HEADER.pack(length, number, frame_id) + payload)
+        if name == "SetMoveBlocker":
             self.move_blocker = payload
-        return Frame(SERVICE_TYPE_NAMES[number], frame_id, payload)
+        return Frame(name, frame_id, payload)
 
     def read_parts(self, parts: dict[int, bytes]) -> Frame:
         """Apply the next part frames to `parts`, and return the frame that follows them."""
@@ -125,6 +148,12 @@ class FakeSidecar:
     def expect_silence(self) -> None:
         is_readable = select.select([self.connection], [], [], 0.1)[0]
         assert not is_readable, f"expected no frame, got {self.read_frame()}"
+
+    def _number_request(self, frame: Frame) -> Frame:
+        if frame.type in ANSWERS:
+            frame = frame._replace(id=next(self._request_ids))
+            self._unanswered_requests[frame.id] = frame.type
+        return frame
 
     def _read_bytes(self, length: int) -> bytes:
         data = bytearray()
@@ -155,11 +184,10 @@ def start_service(command: list[str], answers_http: bool = False) -> Iterator[Fa
             sidecar = FakeSidecar(connection, process, command)
             hello = sidecar.read_frame()
             highest_version, sidecar.flags = struct.unpack_from("<QQ", hello.payload + bytes(16))
-            sidecar.version = min(MAX_VERSION, max(hello.id, highest_version))
             assert hello.type == "Hello", hello
-            assert sidecar.version >= max(2, hello.id), hello
+            assert hello.id <= VERSION <= max(hello.id, highest_version), hello
             assert sidecar.flags & 3 == (3 if answers_http else 0), hello
-            sidecar.send_frames(Frame("Version", sidecar.version))
+            sidecar.send_frames(Frame("Version", VERSION, json.dumps(TIMEOUTS).encode()))
             yield sidecar
         except Exception as error:
             output.seek(0)

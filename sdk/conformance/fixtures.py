@@ -48,6 +48,6 @@ def copy_ahead(sidecar: FakeSidecar, parts: dict[int, bytes]) -> int:
         sidecar.send_frames(Frame("Copy"))
         answer = sidecar.read_parts(parts)
         assert answer.type == "Copied", answer
-        if answer.id == 0:
+        if answer.payload == bytes(8):
             return slice_count
     raise AssertionError("the number of dirty parts never reached 0")

@@ -86,7 +86,9 @@ def check_commands_are_encoded(sidecar: FakeSidecar) -> None:
 
 def check_golden_events_are_decoded(sidecar: FakeSidecar) -> None:
     def send_events(*names: str) -> None:
-        sidecar.connection.sendall(b"".join(GOLDEN_EVENTS[name] for name in names))
+        for name in names:
+            data = GOLDEN_EVENTS[name]
+            sidecar.send_frames(Frame(name, HEADER.unpack_from(data)[2], data[HEADER.size :]))
 
     def parse_payload(name: str) -> object:
         return json.loads(GOLDEN_EVENTS[name][HEADER.size :])
@@ -117,7 +119,7 @@ def check_golden_events_are_decoded(sidecar: FakeSidecar) -> None:
     send_events("Close", "ConnectionClose", "Prepare", "Copy")
     sidecar.expect_report("close", 3, parse_payload("Close"))
     sidecar.expect_report("connection_close", 2, parse_payload("ConnectionClose"))
-    sidecar.expect_frames(Frame("Part", 1, b"part"), Frame("Copied"))
+    sidecar.expect_frames(Frame("Part", 1, b"part"), Frame("Copied", 0, bytes(8)))
     send_events("Freeze")
     sidecar.expect_frames(build_snapshot(b"state"))
     send_events("Resume", "BinaryMessage")

@@ -12,7 +12,7 @@ import (
 const (
 	// A closed stream no longer counts against its connection's limit, but its handlers remain.
 	maxClosingStreamCount = 1024
-	// unknownConnection is that of a stream that has none, or that an older sidecar has moved.
+	// unknownConnection is that of a stream that has none.
 	unknownConnection ConnectionID = 0
 )
 
@@ -80,7 +80,7 @@ func (i *instance) dispatchClientEvent(event frame.Frame) {
 }
 
 func (i *instance) canStartHandler(event frame.Frame) bool {
-	if i.move != nil && i.move.suspendsQueues {
+	if i.move != nil && i.move.suspendsQueues || i.hooks.suspendsQueues {
 		return false
 	}
 	if event.Type == frame.Open {

@@ -183,7 +183,7 @@ func (c *Context) CloseConnection(connection ConnectionID, code uint64) error {
 // FinishService closes every client cleanly after its output, and has the service deleted.
 func (c *Context) FinishService() error {
 	// The caller may exit at once.
-	defer c.instance.output.flushFrames(terminationTimeout)
+	defer c.instance.output.flushFrames(c.instance.timeouts.Stop.Duration())
 	return c.sendCommand(frame.FinishService, 0)
 }
 

@@ -9,11 +9,8 @@ import (
 )
 
 const (
-	// A move waits for work up to this age. Older work blocks it, unless the pause may be longer.
-	drainTimeout   = 5 * time.Second
 	reportInterval = time.Second
-	// In the pause of a forced move: the time for young work, and for the cleanup after an interrupt.
-	forcedWait  = 300 * time.Millisecond
+	// In the pause of a forced move: the time for the cleanup after an interrupt.
 	cleanupWait = 100 * time.Millisecond
 )
 
@@ -80,7 +77,7 @@ func (i *instance) waitForCurrentHolds(m *move) {
 		}
 	}
 	for h, startTime := range startTimes {
-		i.waitWithTimeout(drainTimeout-time.Since(startTime), func() bool {
+		i.waitWithTimeout(i.timeouts.BlockingAge.Duration()-time.Since(startTime), func() bool {
 			return i.isAborted(m) || i.holds[h] != startTime
 		})
 	}
@@ -89,14 +86,14 @@ func (i *instance) waitForCurrentHolds(m *move) {
 // interruptHolds ends the holds of a forced move's pause, sparing those that can end by themselves.
 func (i *instance) interruptHolds(m *move) {
 	oldStartTimes := map[*hold]time.Time{}
-	for _, h := range i.listOldHolds(drainTimeout) {
+	for _, h := range i.listOldHolds(i.timeouts.BlockingAge.Duration()) {
 		oldStartTimes[h] = i.holds[h]
 	}
 	interrupted := map[*hold]bool{}
 	for _, step := range []struct {
 		needsOld, needsBlocksOthers bool
 		timeout                     time.Duration
-	}{{true, true, cleanupWait}, {true, false, forcedWait}, {false, true, cleanupWait}, {false, false, cleanupWait}} {
+	}{{true, true, cleanupWait}, {true, false, i.timeouts.Interrupt.Duration()}, {false, true, cleanupWait}, {false, false, cleanupWait}} {
 		for h, startTime := range i.holds {
 			if interrupted[h] || step.needsOld && oldStartTimes[h] != startTime ||
 				step.needsBlocksOthers && !h.blocksOthers {
@@ -138,10 +135,7 @@ func (i *instance) reportBlocker() (cause string) {
 	if i.service.FindMoveBlocker != nil {
 		cause = i.service.FindMoveBlocker()
 	}
-	maxAge := drainTimeout
-	if i.freezeTimeout > maxAge {
-		maxAge = i.freezeTimeout
-	}
+	maxAge := i.timeouts.RefusalAge.Duration()
 	if holds := i.listOldHolds(maxAge); cause == "" && len(holds) > 0 {
 		named := holds[0]
 		for _, h := range holds {

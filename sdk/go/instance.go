@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log"
 	"net"
 	"os"
 	"sync"
@@ -15,14 +14,8 @@ import (
 )
 
 const (
-	socketVariable      = "SPLICE_SIDECAR_SOCKET"
-	protocolVersion     = 3
-	answersUpgradesFlag = 1
-	answersRequestsFlag = 2
-	getsPingsFlag       = 4
-	readBufferBytes     = 64 << 10
-	// Leaves HandleStop most of the 5 s after which the sidecar kills the process.
-	terminationTimeout = 2 * time.Second
+	socketVariable  = "SPLICE_SIDECAR_SOCKET"
+	readBufferBytes = 64 << 10
 )
 
 // Serve serves until the service has moved away or is stopped. The process should then exit.
@@ -42,12 +35,13 @@ func Serve(createService func(*Context) (Service, error)) error {
 func ServeSocket(socket net.Conn, createService func(*Context) (Service, error)) (err error) {
 	defer socket.Close()
 	i := &instance{
-		input:   bufio.NewReaderSize(socket, readBufferBytes),
-		output:  startOutput(socket),
-		result:  make(chan error, 1),
-		queues:  map[queueKey]*queue{},
-		holds:   map[*hold]time.Time{},
-		clients: newClientTable(),
+		input:    bufio.NewReaderSize(socket, readBufferBytes),
+		output:   startOutput(socket),
+		result:   make(chan error, 1),
+		queues:   map[queueKey]*queue{},
+		holds:    map[*hold]time.Time{},
+		clients:  newClientTable(),
+		timeouts: frame.DefaultTimeouts,
 	}
 	defer i.output.flushAndClose()
 	i.changed.L = &i.mutex
@@ -93,8 +87,8 @@ type instance struct {
 	// holds has the time at which each began.
 	holds           map[*hold]time.Time
 	reportedBlocker string
-	// freezeTimeout is known from the first Drain.
-	freezeTimeout time.Duration
+	timeouts        frame.Timeouts
+	hooks           moveHooks
 	// callCount is the number of times that Context.Call has run a function.
 	callCount uint64
 	queues    map[queueKey]*queue
@@ -104,7 +98,7 @@ type instance struct {
 	restoreError error
 	// settleWork, if set, waits in the pause for work that has no hold.
 	settleWork func(*move) error
-	// freezesOnlyInPause keeps HandleFreeze out of a forced drain.
+	// freezesOnlyInPause keeps HandleFreeze out of Quiesce.
 	freezesOnlyInPause bool
 	// handleOutputStop, if set, learns that a QUIC client has stopped reading a stream.
 	handleOutputStop func(StreamID)
@@ -113,17 +107,17 @@ type instance struct {
 func (i *instance) sendHello() {
 	var flags uint64
 	if i.service.HandleWebSocketUpgrade != nil {
-		flags |= answersUpgradesFlag
+		flags |= frame.AnswersUpgradesFlag
 	}
 	if i.service.HandleHTTPRequest != nil {
-		flags |= answersRequestsFlag
+		flags |= frame.AnswersRequestsFlag
 	}
 	if i.service.HandlePing != nil || i.service.HandlePong != nil {
-		flags |= getsPingsFlag
+		flags |= frame.GetsPingsFlag
 	}
 	settings, _ := json.Marshal(i.service.Settings)
-	i.output.writeFrame(frame.Hello, protocolVersion,
-		frame.EncodeUint64(protocolVersion), frame.EncodeUint64(flags), settings)
+	i.output.writeFrame(frame.Hello, frame.ProtocolVersion,
+		frame.EncodeUint64(frame.ProtocolVersion), frame.EncodeUint64(flags), settings)
 }
 
 // readEvents dispatches events until a handler blocks, which passes the role to a new goroutine.
@@ -154,6 +148,7 @@ func (i *instance) readEvents() {
 func (i *instance) dispatchEvent(event frame.Frame) error {
 	switch event.Type {
 	case frame.Version:
+		return json.Unmarshal(event.Payload, &i.timeouts)
 	case frame.Activate:
 		for _, command := range i.deferredCommands {
 			i.output.writeFrame(command.Type, command.ID, command.Payload)
@@ -164,16 +159,10 @@ func (i *instance) dispatchEvent(event frame.Frame) error {
 		return i.blockEventsDuring(func() error { return i.handleActivate(event.Payload) })
 	case frame.Stop:
 		return i.blockEventsDuring(func() error { return i.handleStop(event.Payload) })
-	case frame.Drain:
-		i.freezeTimeout = time.Duration(event.ID) * time.Millisecond
-		i.scheduleMoveStep(event)
-	case frame.Prepare, frame.Copy, frame.Freeze:
+	case frame.Prepare, frame.Copy, frame.Drain, frame.Quiesce, frame.Freeze:
 		i.scheduleMoveStep(event)
 	case frame.Resume:
 		i.abortMove()
-		if err := i.blockEventsDuring(func() error { return callIfSet(i.service.HandleAbort) }); err != nil {
-			log.Printf("HandleAbort failed: %v", err)
-		}
 	case frame.RestorePart, frame.RemovePart, frame.Sync, frame.Restore:
 		i.runRestoreStep(event)
 	default:
@@ -200,7 +189,7 @@ func (i *instance) handleStop(payload []byte) error {
 		return err
 	}
 	if reason == "terminated" || reason == "finished" {
-		i.waitWithTimeout(terminationTimeout, func() bool { return len(i.holds)+len(i.queues) == 0 })
+		i.waitWithTimeout(i.timeouts.Stop.Duration(), func() bool { return len(i.holds)+len(i.queues) == 0 })
 	}
 	i.setPhase(stopped)
 	for _, request := range i.clients.requests {

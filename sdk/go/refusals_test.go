@@ -73,17 +73,12 @@ func TestInputOfAMovedStreamEndsWithItsConnection(t *testing.T) {
 	r.expectCalls(t, "data close")
 }
 
-// startForcedDrain returns once a handler that has started in the drain waits for HandleFreeze.
-func startForcedDrain(t *testing.T, finishHandler func(*recorder) error) *recorder {
-	firstTick, secondTick := make(chan bool), make(chan bool)
+// startForcedQuiesce returns once Quiesce is sent behind a handler that waits for HandleFreeze.
+func startForcedQuiesce(t *testing.T, finishHandler func(*recorder) error) *recorder {
+	tick := make(chan bool)
 	r := startRecorder(t, func(r *recorder) {
-		r.HandleData = func(stream splice.StreamID, _ []byte) error {
-			if stream == 1 {
-				r.context.Await(func() { <-firstTick })
-				return nil
-			}
-			close(firstTick)
-			r.context.Await(func() { <-secondTick })
+		r.HandleData = func(splice.StreamID, []byte) error {
+			r.context.Await(func() { <-tick })
 			return finishHandler(r)
 		}
 		r.HandleFreeze = func() error {
@@ -91,19 +86,19 @@ func startForcedDrain(t *testing.T, finishHandler func(*recorder) error) *record
 				r.sendEvent(frame.Timer, 7, "")
 				r.sendEvent(frame.Ping, 0, "")
 			})
-			close(secondTick)
+			close(tick)
 			return r.recordCall("freeze")
 		}
 	})
 	r.sendEvent(frame.Prepare, 1, "")
-	r.sendEvent(frame.Data, 1, "wait")
-	r.sendEvent(frame.Drain, 1000, "")
+	r.sendEvent(frame.Drain, 1, "")
 	r.sendEvent(frame.Data, 2, "wait")
+	r.sendEvent(frame.Quiesce, 2, "")
 	return r
 }
 
-func TestForcedDrainCallsHandleFreezeBeforeItWaitsForHandlers(t *testing.T) {
-	r := startForcedDrain(t, func(r *recorder) error { return r.recordCall("return") })
+func TestForcedQuiesceCallsHandleFreezeBeforeItWaitsForHandlers(t *testing.T) {
+	r := startForcedQuiesce(t, func(r *recorder) error { return r.recordCall("return") })
 	r.expectCalls(t, "freeze return")
 	r.sendEvent(frame.Freeze, 0, "")
 	if snapshot := <-r.snapshot; len(snapshot) == 8 {
@@ -112,9 +107,33 @@ func TestForcedDrainCallsHandleFreezeBeforeItWaitsForHandlers(t *testing.T) {
 }
 
 func TestWithheldTimerCanBeCancelled(t *testing.T) {
-	r := startForcedDrain(t, func(r *recorder) error { return r.context.CancelTimer(7) })
+	r := startForcedQuiesce(t, func(r *recorder) error { return r.context.CancelTimer(7) })
 	r.sendEvent(frame.Freeze, 0, "")
 	if snapshot := <-r.snapshot; len(snapshot) != 8 {
 		t.Fatalf("the snapshot has events: %q", snapshot)
+	}
+}
+
+func TestForcedQuiesceDoesNotWaitForAHandlerThatNeedsInput(t *testing.T) {
+	nextTurn := make(chan bool)
+	r := startRecorder(t, func(r *recorder) {
+		r.HandleData = func(splice.StreamID, []byte) error {
+			close(nextTurn)
+			turn := make(chan bool)
+			nextTurn = turn
+			r.context.Await(func() { <-turn })
+			return nil
+		}
+	})
+	r.sendEvent(frame.Version, 4, `{"blocking_age_ms": 3600000, "input_stall_ms": 10}`)
+	r.sendEvent(frame.Prepare, 1, "")
+	r.sendEvent(frame.Data, 1, "turn")
+	r.sendEvent(frame.Quiesce, 1, "")
+	r.sendEvent(frame.Data, 2, "turn")
+	r.sendEvent(frame.Freeze, 2, "")
+	select {
+	case <-r.snapshot:
+	case <-time.After(20 * time.Second):
+		t.Fatal("expected a snapshot")
 	}
 }

@@ -33,10 +33,13 @@ type Service struct {
 	FindMoveBlocker func() string
 	// HandleDrain runs before a move's pause. Clients are still served, so start no long work after it.
 	HandleDrain func() error
-	// HandleFreeze runs when the pause begins, or a forced drain withholds events. No client event
+	// IsDrained returns whether the pause may begin. It is polled after HandleDrain for up to 20 s,
+	// while clients are served. A forced move polls it for 5 s, and then goes on.
+	IsDrained func() bool
+	// HandleFreeze runs when the pause begins, or a forced move withholds events. No client event
 	// follows, so end the work that waits for one.
 	HandleFreeze func() error
-	// HandleAbort runs when a move was aborted, before or after HandleFreeze. The service is active.
+	// HandleAbort runs when a move was aborted, and its other hooks have ended. The service is active.
 	HandleAbort func() error
 	// HandleStop is the last call. The reason is "moved", "retired", "terminated" or "finished".
 	HandleStop func(reason string) error

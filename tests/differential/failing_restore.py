@@ -28,10 +28,10 @@ def relay_events(sidecar: socket.socket, service: socket.socket) -> None:
 def relay_replies(service: socket.socket, sidecar: socket.socket) -> None:
     reader = service.makefile("rb")
     while header := reader.read(HEADER.size):
-        payload_length, frame_type, _ = HEADER.unpack(header)
+        payload_length, frame_type, frame_id = HEADER.unpack(header)
         frame = header + reader.read(payload_length)
         if frame_type == RESTORED:
-            frame = HEADER.pack(len(REASON), FAILED, 0) + REASON.encode()
+            frame = HEADER.pack(len(REASON), FAILED, frame_id) + REASON.encode()
         sidecar.sendall(frame)
 
 

@@ -1,14 +1,13 @@
 // The parts and breakpoints of parts_service.py. Each read gets a line with the total as third field.
 
 import { appendFileSync, existsSync, renameSync } from "node:fs";
-import { setTimeout } from "node:timers/promises";
 
 import { serve } from "../../sdk/typescript/dist/src/index.js";
 
 const PART_COUNT = 601;
 const directory = process.argv[2];
 const parts = new Map();
-let [stepCount, total] = [0, 0];
+let [stepCount, total, drainedTotal] = [0, 0, 0];
 
 function passBreakpoint(kind) {
   const event = { kind, time: Number(process.hrtime.bigint()) / 1e9, pid: process.ppid };
@@ -58,10 +57,10 @@ await serve((context) => {
       runSteps();
       context.setTimer(0, 20);
     },
-    async handleDrain() {
-      const expectedTotal = total + 2;
-      while (total < expectedTotal) await setTimeout(10);
+    handleDrain() {
+      drainedTotal = total + 2;
     },
+    isDrained: () => total >= drainedTotal,
     handleFreeze() {
       runSteps();
       passBreakpoint("freeze");

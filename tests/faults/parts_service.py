@@ -1,6 +1,5 @@
 """recording_service.py with parts that its counters determine, so `restore` detects a stale one."""
 
-import asyncio
 import sys
 from collections.abc import Iterable
 from pathlib import Path
@@ -49,12 +48,13 @@ class PartsService(RecordingService):
         if (self.recorder.directory / "fail_restore").exists():
             raise RuntimeError("injected restore failure")
 
-    async def handle_drain(self) -> None:
-        """Wait for a request that follows a reply, which needs a checkpoint."""
+    def handle_drain(self) -> None:
         self.recorder.pass_breakpoint("drain")
-        expected_total = self.total + 2
-        while self.total < expected_total:
-            await asyncio.sleep(0.01)
+        self.drained_total = self.total + 2
+
+    def is_drained(self) -> bool:
+        """Wait for a request that follows a reply, which needs a checkpoint."""
+        return self.total >= self.drained_total
 
     def handle_freeze(self) -> None:
         self.run_steps()

@@ -41,7 +41,7 @@ func startInstance(t TestingT, launch launcher) *instance {
 	t.Cleanup(func() { socket.Close() })
 	socket.SetDeadline(time.Now().Add(timeout))
 	i.readAnswer(nil)
-	i.sendEvent(frame.Version, 3, nil)
+	i.sendEvent(frame.Version, frame.ProtocolVersion, encodeJSON(frame.DefaultTimeouts))
 	return i
 }
 
@@ -75,7 +75,7 @@ func (i *instance) activateService(epoch uint64) {
 func (i *instance) copyParts() partMap {
 	parts := partMap{}
 	i.sendEvent(frame.Prepare, 0, nil)
-	for i.requestAnswer(frame.Copy, nil, parts).ID > 0 {
+	for binary.LittleEndian.Uint64(i.requestAnswer(frame.Copy, nil, parts).Payload) > 0 {
 	}
 	return parts
 }

@@ -52,6 +52,7 @@ func freezeAfterEvents(i *instance, events []frame.Frame) (partMap, partMap, []b
 	// A part that an unfinished handler has marked too early is copied before its change.
 	i.requestAnswer(frame.Copy, nil, parts)
 	i.requestAnswer(frame.Drain, nil, parts)
+	i.requestAnswer(frame.Quiesce, nil, parts)
 	return earlyParts, parts, i.requestAnswer(frame.Freeze, nil, parts).Payload
 }
 

@@ -53,6 +53,7 @@ class ConformanceService(Service):
         self.parts: dict[int, bytes] = {}
         self.snapshot_instructions: list[list[Any]] = []
         self.reports_hooks = False
+        self.blocked_hook = ""
         self.continuation = asyncio.Event()
         self.tasks: list[asyncio.Task[None]] = []
 
@@ -76,8 +77,21 @@ class ConformanceService(Service):
             return self.parts.pop(key, None)
         return transfer_value(part, partial(self.parts.__setitem__, key))
 
-    def handle_freeze(self) -> None:
-        self.report_hook("freeze")
+    def is_drained(self) -> bool:
+        return self.state != b"undrained"
+
+    def handle_drain(self) -> Any:
+        return self.block_hook() if self.blocked_hook == "drain" else None
+
+    def handle_freeze(self) -> Any:
+        return self.block_hook() if self.blocked_hook == "freeze" else self.report_hook("freeze")
+
+    async def block_hook(self) -> None:
+        name, self.blocked_hook = self.blocked_hook, ""
+        self.report_hook(name)
+        self.continuation.clear()
+        await self.continuation.wait()
+        self.report_hook(f"{name}_end")
 
     def handle_abort(self) -> None:
         self.report_hook("abort")
@@ -130,6 +144,8 @@ class ConformanceService(Service):
                 self.snapshot_instructions.append(deferred)
             case ["report_hooks"]:
                 self.reports_hooks = True
+            case ["block_hook", name]:
+                self.blocked_hook = name
             case ["continue"]:
                 self.continuation.set()
             case ["open_stream", connection, token, is_bidirectional]:

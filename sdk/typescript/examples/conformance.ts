@@ -12,6 +12,7 @@ const DELAYS_MS: Record<string, number> = { slow: 50, hang: 3_600_000 };
 
 let state: Buffer = Buffer.alloc(0);
 let reportsHooks = false;
+let blockedHook = "";
 const parts = new Map<number, Buffer>();
 const signals = new EventEmitter();
 const snapshotInstructions: string[] = [];
@@ -68,6 +69,9 @@ function runInstruction(context: Context, instruction: string): unknown {
     report_hooks() {
       reportsHooks = true;
     },
+    block_hook() {
+      blockedHook = target;
+    },
     set_state() {
       state = Buffer.from(target);
     },
@@ -100,6 +104,12 @@ await serve((context) => {
           : values[0] === SLOW_ID;
       return isSlow ? setTimeout(DELAYS_MS.slow).then(sendReport) : sendReport();
     };
+  const blockHook = async (name: string) => {
+    blockedHook = "";
+    createReporter(name)();
+    await once(signals, "continue");
+    createReporter(`${name}_end`)();
+  };
   const saveValue = (value: Buffer) => transferValue(value, () => value);
   const httpHandlers: Partial<Service> = {
     handleWebSocketUpgrade: createReporter("websocket_upgrade"),
@@ -133,7 +143,10 @@ await serve((context) => {
         ? runInstruction(context, message)
         : context.send(stream, message),
     handleActivate: createReporter("activate"),
-    handleFreeze: () => reportsHooks && createReporter("freeze")(),
+    isDrained: () => `${state}` !== "undrained",
+    handleDrain: () => blockedHook === "drain" && blockHook("drain"),
+    handleFreeze: () =>
+      blockedHook === "freeze" ? blockHook("freeze") : reportsHooks && createReporter("freeze")(),
     handleAbort: () => reportsHooks && createReporter("abort")(),
     handlePing: createReporter("ping"),
     handlePong: createReporter("pong"),

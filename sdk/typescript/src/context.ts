@@ -131,7 +131,7 @@ export class Context {
 
   /** @internal Like `closeWebSocketUnchecked`, but input arrives until the client's Close frame. */
   finishWebSocket(stream: number, code: number, reason: string): void {
-    const command = this.state.canFinishWithStatus ? Command.Finish : Command.CloseWebSocket;
+    const command = this.state.awaitsCloseFrames ? Command.Finish : Command.CloseWebSocket;
     this.#sendCommand(command, stream, reason, Uint8Array.of(code, code >> 8));
   }
 

@@ -7,17 +7,16 @@ import { callWhenIdle, isPending, resolveResult } from "./awaiting.js";
 import { ClientEvents } from "./clients.js";
 import { parseJson } from "./codec.js";
 import type { Context } from "./context.js";
-import { Event, FINISH_STATUS_FLAG } from "./frames.js";
+import { DEFAULT_TIMEOUTS, Event } from "./frames.js";
+import { MoveHooks } from "./hooks.js";
 import type { InstanceInfo, Service, StopReason } from "./service.js";
 import { Source } from "./source.js";
 import type { InstanceState } from "./state.js";
 import { Target } from "./target.js";
 
-/** Leaves `handleStop` most of the 5 s after which the sidecar kills the process. */
-const TERMINATION_TIMEOUT_MS = 2000;
-
 export class Dispatcher {
   #clients: ClientEvents;
+  #hooks: MoveHooks;
   #target: Target;
   #source?: Source;
   #replicaSource?: Source;
@@ -28,6 +27,7 @@ export class Dispatcher {
     private readonly state: InstanceState,
   ) {
     this.#clients = new ClientEvents(service, context, state);
+    this.#hooks = new MoveHooks(service, state);
     this.#target = new Target(service, state);
   }
 
@@ -43,28 +43,30 @@ export class Dispatcher {
   #dispatchStep(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
     switch (type) {
       case Event.Version:
-        this.state.canFinishWithStatus = ((payload[0] ?? 0) & FINISH_STATUS_FLAG) !== 0;
+        this.state.awaitsCloseFrames = true;
+        this.state.timeouts = { ...DEFAULT_TIMEOUTS, ...parseJson<object>(payload) };
         return;
       case Event.Part:
         return this.#target.restorePart(id, payload);
       case Event.PartRemoved:
         return this.#target.restorePart(id);
       case Event.Sync:
-        return this.#target.confirmParts();
+        return this.#target.confirmParts(id);
       case Event.Restore:
-        return this.#target.restoreService(payload);
+        return this.#target.restoreService(id, payload);
       case Event.Activate:
         return this.#handleActivate(parseJson(payload));
       case Event.Track:
         this.#replicaSource?.abortMove();
         this.#replicaSource = undefined;
-        return id === 1 ? this.#scheduleReplicaStep(type) : undefined;
+        return id === 1 ? this.#scheduleReplicaStep(type, id) : undefined;
       case Event.Checkpoint:
-        return this.#scheduleReplicaStep(type);
+        return this.#scheduleReplicaStep(type, id);
       case Event.Copy:
-        return this.#source ? this.#scheduleStep(type, id) : this.#scheduleReplicaStep(type);
+        return this.#source ? this.#scheduleStep(type, id) : this.#scheduleReplicaStep(type, id);
       case Event.Prepare:
       case Event.Drain:
+      case Event.Quiesce:
       case Event.Freeze:
         return this.#scheduleStep(type, id);
       case Event.Resume:
@@ -80,14 +82,19 @@ export class Dispatcher {
     this.state.setPhase("stopped");
   }
 
+  #createSource(isForReplica: boolean): Source {
+    const { scheduler } = this.#clients;
+    return new Source(this.service, this.state, scheduler, this.#hooks, isForReplica);
+  }
+
   #scheduleStep(type: Event, id: number): undefined {
-    this.#source ??= new Source(this.service, this.state, this.#clients.scheduler, false);
+    this.#source ??= this.#createSource(false);
     this.#source.scheduleStep(type, id);
   }
 
-  #scheduleReplicaStep(type: Event): undefined {
-    this.#replicaSource ??= new Source(this.service, this.state, this.#clients.scheduler, true);
-    this.#replicaSource.scheduleStep(type, 0);
+  #scheduleReplicaStep(type: Event, id: number): undefined {
+    this.#replicaSource ??= this.#createSource(true);
+    this.#replicaSource.scheduleStep(type, id);
   }
 
   #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {
@@ -101,9 +108,7 @@ export class Dispatcher {
 
   #handleResume(): Promise<unknown> | undefined {
     const resumeEvents = this.#endHandover();
-    const handleAbort = async () => this.service.handleAbort?.();
-    const logError = (error: unknown) => console.error("the service failed in handleAbort:", error);
-    return this.#resumeInputAfter(handleAbort().catch(logError).then(resumeEvents), "handleAbort");
+    return this.#resumeInputAfter(this.#hooks.callAbortHook().then(resumeEvents), "an abort");
   }
 
   /** Returns the function that resumes the events that the move has held back. */
@@ -135,7 +140,7 @@ export class Dispatcher {
 
   async #handleStop(reason: StopReason): Promise<void> {
     if (reason === "terminated" || reason === "finished") {
-      const timeout = setTimeout(TERMINATION_TIMEOUT_MS, undefined, { ref: false });
+      const timeout = setTimeout(this.state.timeouts.stop_ms, undefined, { ref: false });
       await Promise.race([this.#waitUntilIdle(), timeout]);
     }
     this.stopService();

@@ -1,7 +1,9 @@
 /** The unfinished work that a snapshot waits for. */
 
-/** Work of this age is reported as blocking, and `Drain` waits no longer for it. */
-export const BLOCKING_AGE_MS = 5000;
+import { DEFAULT_TIMEOUTS } from "./frames.js";
+
+/** For the adapters: work of this age is reported as blocking, and `Drain` waits no longer for it. */
+export const BLOCKING_AGE_MS = DEFAULT_TIMEOUTS.blocking_age_ms;
 
 /** Ends a move with its cause. Unlike after another error, the move is not tried again. */
 export class MoveRefusedError extends Error {
@@ -21,8 +23,6 @@ export interface HoldEntry {
 export class Holds {
   /** Set during the synchronous part of a client's or timer's handler. */
   isInHandler = false;
-  /** Whether the work of an event has ever outlasted its handler's synchronous part. */
-  hasHadEventWork = false;
   #entries = new Set<HoldEntry>();
 
   constructor(private readonly handleIdle: () => void) {}
@@ -40,7 +40,6 @@ export class Holds {
     const isEventWork = this.isInHandler || interruptWork !== undefined;
     const entry = { description, startTime, isEventWork, interruptWork, release };
     this.#entries.add(entry);
-    this.hasHadEventWork ||= isEventWork;
     return entry;
   }
 
@@ -51,10 +50,10 @@ export class Holds {
     }
   }
 
-  hasYoungEventWork(latestTime = Infinity): boolean {
-    const time = performance.now() - BLOCKING_AGE_MS;
-    return [...this.#entries].some(
-      (it) => it.isEventWork && it.startTime > time && it.startTime <= latestTime,
+  /** Returns the work that events have started between the two times. */
+  listEventWork(earliestTime: number, latestTime: number): HoldEntry[] {
+    return [...this.#entries].filter(
+      (it) => it.isEventWork && it.startTime > earliestTime && it.startTime <= latestTime,
     );
   }
 

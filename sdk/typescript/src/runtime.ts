@@ -6,17 +6,15 @@ import { encodeUint64s, FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
 import {
-  ANSWERS_CHECKPOINTS_FLAG,
   ANSWERS_PINGS_FLAG,
   ANSWERS_REQUESTS_FLAG,
   ANSWERS_UPGRADES_FLAG,
-  CHECKPOINTS_DURING_MOVES_FLAG,
+  CHECKPOINTS_FLAG,
   Command,
+  GETS_PINGS_FLAG,
   PROTOCOL_VERSION,
-  RECEIVES_PINGS_FLAG,
   Reply,
 } from "./frames.js";
-import { BLOCKING_AGE_MS } from "./holds.js";
 import type { Awaitable, Service } from "./service.js";
 import { SocketWriter } from "./socket-writer.js";
 import { InstanceState } from "./state.js";
@@ -80,9 +78,9 @@ function sendHello(service: Service, { writer, subscriptions }: InstanceState): 
   const flags =
     (service.handleWebSocketUpgrade ? ANSWERS_UPGRADES_FLAG : 0) |
     (service.handleHttpRequest ? ANSWERS_REQUESTS_FLAG : 0) |
-    (service.handlePing || service.handlePong ? RECEIVES_PINGS_FLAG : 0) |
+    (service.handlePing || service.handlePong ? GETS_PINGS_FLAG : 0) |
     (settings.answersPings ? ANSWERS_PINGS_FLAG : 0) |
-    (refusesReplicas ? 0 : ANSWERS_CHECKPOINTS_FLAG | CHECKPOINTS_DURING_MOVES_FLAG);
+    (refusesReplicas ? 0 : CHECKPOINTS_FLAG);
   const json = JSON.stringify({
     message_limit_bytes: settings.messageLimitBytes,
     request_body_limit_bytes: settings.requestBodyLimitBytes,
@@ -99,7 +97,8 @@ function startBlockerReports(service: Service, state: InstanceState): NodeJS.Tim
   return setInterval(() => {
     if (state.phase !== "active") return;
     const cause =
-      state.holds.findBlocker(performance.now() - BLOCKING_AGE_MS) ?? service.findMoveBlocker?.();
+      state.holds.findBlocker(performance.now() - state.timeouts.refusal_age_ms) ??
+      service.findMoveBlocker?.();
     if ((cause ?? "") === reportedCause) return;
     reportedCause = cause ?? "";
     state.writer.writeFrame(Command.SetMoveBlocker, 0, reportedCause);

@@ -139,6 +139,11 @@ export class Scheduler {
     this.#withheldEvents = this.#withheldEvents?.concat(NOTIFICATION_EVENTS);
   }
 
+  /** Returns whether a queue with no running handler has events that wait for a resumption. */
+  hasSuspendedQueue(): boolean {
+    return [...this.#queues.values()].some((it) => it.handlerStartTime === undefined);
+  }
+
   resumeRequests(): void {
     this.#withheldEvents = undefined;
     for (const resume of this.#requestCallbacks ?? []) resume();

@@ -117,17 +117,23 @@ export interface Service {
   /** Returns why an unforced move must be refused now. `splice status` shows it. */
   findMoveBlocker?(): string | undefined;
   /**
-   * A move is about to pause, and clients are still served. Wait here for long work, or throw
-   * `MoveRefusedError`. Without this handler, new HTTP requests are held back just before the pause.
+   * A move is about to pause, so start no long work, or throw `MoveRefusedError`. A replica's
+   * checkpoint, and with it all output, waits for this hook. To wait for clients or for long work,
+   * use `isDrained`. Without this handler, new HTTP requests are held back just before the pause.
    */
   handleDrain?(move: MoveInfo): unknown;
+  /**
+   * Returns whether the pause may begin. It is polled after `handleDrain` for up to 20 s, while
+   * clients are served. A forced move polls it for 5 s, and then goes on.
+   */
+  isDrained?(): boolean;
   /** A move's pause has begun. No client event follows, so end the work that waits for one. */
   handleFreeze?(move: MoveInfo): unknown;
   /** @internal Delays the snapshot, or the subscriptions' cut, while it returns true. */
   isBusy?(isBeforeCut?: boolean): boolean;
   /** @internal Delays the stop while it returns true. */
   hasRunningWork?(): boolean;
-  /** The move was aborted, before or after `handleFreeze`. The service is active. */
+  /** The move was aborted, and its other hooks have ended. The service is active. */
   handleAbort?(): unknown;
   /** The last call. */
   handleStop?(reason: StopReason): unknown;

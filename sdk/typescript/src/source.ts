@@ -1,7 +1,6 @@
 /** Answers the steps of a handover on its source, and the checkpoints for a replica. */
 
 import { setTimeout } from "node:timers/promises";
-import { isAsyncFunction } from "node:util/types";
 
 import {
   callWhenIdle,
@@ -13,7 +12,9 @@ import {
 import { encodeUint64s } from "./codec.js";
 import { type Failure, reportFailure } from "./failure.js";
 import { Event, Reply } from "./frames.js";
-import { BLOCKING_AGE_MS, type HoldEntry, MoveRefusedError } from "./holds.js";
+import { MoveRefusedError } from "./holds.js";
+import type { MoveHooks } from "./hooks.js";
+import { Quiescence } from "./quiescence.js";
 import type { Scheduler } from "./scheduler.js";
 import type { MoveInfo, Service } from "./service.js";
 import type { InstanceState } from "./state.js";
@@ -23,53 +24,17 @@ import { checkWellFormed, normalizePayload } from "./values.js";
 // One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
 const SLICE_BYTES = 128 << 10;
 const SLICE_DURATION_MS = 1;
-/** Replication starts only after the handlers and holds of this age have ended. */
-const SLOW_HOLD_AGE_MS = 1000;
 const SLOW_HOLD_POLL_INTERVAL_MS = 20;
 const MAX_SNAPSHOT_ATTEMPTS = 5;
 const ABANDON_INTERVAL_MS = 100;
-/** Young work's share of the freeze timeout in a forced move. SIGTERM may allow no second attempt. */
-const FORCED_WAIT_FRACTION = 0.4;
-/** How long new requests wait before the pause. With the pause, they stall for under 2 s. */
-const REQUEST_DELAY_MS = 800;
-/** How long a forced drain waits for running handlers before it calls `handleFreeze`. */
-const FREEZE_HOOK_DELAY_MS = 200;
-/** How long snapshots wait for the `handleFreeze` of an aborted move. Below `BLOCKING_AGE_MS`. */
-const ABORTED_HOOK_TIMEOUT_MS = 3000;
-
-const EVENT_HANDLER_NAMES: (keyof Service)[] = [
-  "handleWebSocketUpgrade",
-  "handleHttpRequest",
-  "handleHttpClose",
-  "handleOpen",
-  "handleData",
-  "handleMessage",
-  "handlePing",
-  "handlePong",
-  "handleFinish",
-  "handleClose",
-  "handleWritable",
-  "handleStatus",
-  "handleConnectionOpen",
-  "handleDatagram",
-  "handleStreamOpened",
-  "handleConnectionClose",
-  "handleTimer",
-];
-
-function hasAsyncHandler(service: Service): boolean {
-  return EVENT_HANDLER_NAMES.some((name) => isAsyncFunction(service[name]));
-}
 
 /** Runs the steps of one move or one replica in order, while other events are still read. */
 export class Source {
   #controller = new AbortController();
   #lastStep = Promise.resolve();
-  #unansweredCount = 0;
+  /** The ids of the requests, oldest first. */
+  #unansweredIds: number[] = [];
   #isCheckpointRunning = false;
-  #hasCalledFreeze = false;
-  /** Known from `Drain`. The test kit has none. */
-  #freezeTimeoutMs = Infinity;
   /** The first failure of this move. Every later request is answered with it. */
   #failure?: Failure;
   #move: MoveInfo = { isForced: false, signal: this.#controller.signal };
@@ -78,6 +43,7 @@ export class Source {
     private readonly service: Service,
     private readonly state: InstanceState,
     private readonly scheduler: Scheduler,
+    private readonly hooks: MoveHooks,
     private readonly isForReplica: boolean,
   ) {}
 
@@ -85,16 +51,11 @@ export class Source {
     return this.isForReplica ? "replicaDirtyParts" : "dirtyParts";
   }
 
-  get #forcedWaitMs(): number {
-    return Math.min(this.#freezeTimeoutMs * FORCED_WAIT_FRACTION, BLOCKING_AGE_MS);
-  }
-
   scheduleStep(type: Event, id: number): void {
     const { signal } = this.#controller;
     const needsAnswer = type !== Event.Prepare && type !== Event.Track;
     if (type === Event.Prepare) this.#move.isForced = id === 1;
-    if (type === Event.Drain && id > 0) this.#freezeTimeoutMs = id;
-    if (needsAnswer) this.#unansweredCount++;
+    if (needsAnswer) this.#unansweredIds.push(id);
     this.#lastStep = this.#lastStep.then(async () => {
       try {
         if (this.#failure === undefined && !signal.aborted) await this.#runStep(type);
@@ -102,7 +63,7 @@ export class Source {
         if (!signal.aborted) this.#failure = reportFailure(error);
       }
       if (this.#failure !== undefined && needsAnswer && !signal.aborted) {
-        this.#sendAnswer(this.#failure[0], Number(this.isForReplica), this.#failure[1]);
+        this.#sendAnswer(...this.#failure);
       }
       if (type === Event.Checkpoint && !signal.aborted) this.#resumeService();
     });
@@ -111,11 +72,10 @@ export class Source {
   /** Answers the outstanding requests at once, because their steps may never finish. */
   abortMove(): void {
     const holdCount = this.state.holds.count;
-    if (this.#unansweredCount > 0 && holdCount > 0) {
+    if (this.#unansweredIds.length > 0 && holdCount > 0) {
       console.warn(`the move was aborted with ${holdCount} handlers or holds unfinished`);
     }
-    while (this.#unansweredCount > 0)
-      this.#sendAnswer(Reply.Failed, Number(this.isForReplica), "the move was aborted");
+    while (this.#unansweredIds.length > 0) this.#sendAnswer(Reply.Failed, "the move was aborted");
     this.cancelSteps();
     this.state[this.#dirtyPartsField] = undefined;
     // A move's events wait for `handleAbort`, which the end of the replication must not overtake.
@@ -140,20 +100,23 @@ export class Source {
         return this.#markAllPartsDirty();
       case Event.Drain:
         return this.#drainService();
+      case Event.Quiesce:
+        return this.#quiesceService();
       case Event.Freeze:
         return this.#freezeService();
       case Event.Checkpoint:
         this.#isCheckpointRunning = true;
+        this.hooks.checkCheckpointPossible();
         this.scheduler.suspendQueues();
         return callWhenIdle(this.state, () => this.#sendSnapshot(), this.#move.signal);
     }
     await this.#copyParts(SLICE_BYTES, SLICE_DURATION_MS);
-    this.#sendAnswer(Reply.Copied, this.state[this.#dirtyPartsField]?.size ?? 0);
+    this.#sendAnswer(Reply.Copied, encodeUint64s([this.state[this.#dirtyPartsField]?.size ?? 0]));
   }
 
   /** Waits for slow work first, because the first checkpoint would stall every client for it. */
   async #startReplication(): Promise<void> {
-    const latestTime = performance.now() - SLOW_HOLD_AGE_MS;
+    const latestTime = performance.now() - this.state.timeouts.replica_age_ms;
     while (this.state.holds.findBlocker(latestTime)) {
       await setTimeout(SLOW_HOLD_POLL_INTERVAL_MS, undefined, { signal: this.#move.signal });
     }
@@ -163,77 +126,25 @@ export class Source {
   /** Waits for the work that is running now. What starts later is expected to fit in the pause. */
   async #drainService(): Promise<void> {
     const { isForced, signal } = this.#move;
-    const { holds } = this.state;
-    await this.service.handleDrain?.(this.#move);
+    const { holds, timeouts } = this.state;
+    await this.hooks.callDrainHook(this.#move);
+    const isDraining = () => ((this.service.isDrained?.() ?? true) ? undefined : true);
+    await waitForBlockers(isDraining, isForced ? timeouts.blocking_age_ms : Infinity, signal);
     const startTime = performance.now();
-    const findBlocker = () => holds.findBlocker(startTime);
-    const isLongRunning = holds.findBlocker(startTime - BLOCKING_AGE_MS) !== undefined;
-    const cause = await waitForBlockers(findBlocker, isLongRunning ? 0 : BLOCKING_AGE_MS, signal);
+    const isLongRunning = holds.findBlocker(startTime - timeouts.blocking_age_ms);
+    const timeoutMs = isLongRunning ? 0 : timeouts.blocking_age_ms;
+    const cause = await waitForBlockers(() => holds.findBlocker(startTime), timeoutMs, signal);
     signal.throwIfAborted();
     if (cause && !isForced) throw new MoveRefusedError(cause);
     this.#checkBlocker();
-    // Withheld input also waits for the copy rounds, which synchronous handlers need not do.
-    const mayStartWork = holds.hasHadEventWork || hasAsyncHandler(this.service);
-    if (isForced && !this.service.isBusy && mayStartWork) await this.#finishYoungHandlers();
-    else if (!this.service.handleDrain) {
-      this.scheduler.suspendRequests();
-      const findRequest = () => [...this.state.requestHandlers.values()].find((it) => it.isRunning);
-      await waitForBlockers(findRequest, cause ? 0 : REQUEST_DELAY_MS, signal);
-    }
-    this.#sendAnswer(Reply.Drained, 0);
+    this.#sendAnswer(Reply.Drained);
   }
 
-  /** The pause of a forced move would interrupt a handler that starts before it. */
-  async #finishYoungHandlers(): Promise<void> {
-    const { holds } = this.state;
-    const waitForEventWork = async (latestTime: number, timeoutMs: number) => {
-      const { signal } = this.#move;
-      const findWork = () => holds.hasYoungEventWork(latestTime) || undefined;
-      await waitForBlockers(findWork, timeoutMs, signal);
-      signal.throwIfAborted();
-    };
-    // A running handler may wait for a timer, or for input, in which case the hook ends it.
-    this.scheduler.withholdEvents({ includesTimers: false });
-    const timeoutMs = this.service.handleFreeze ? FREEZE_HOOK_DELAY_MS : BLOCKING_AGE_MS;
-    await waitForEventWork(performance.now(), timeoutMs);
-    this.scheduler.withholdEvents({ includesTimers: true });
-    const earlierHolds = new Set(holds.listBackgroundHolds());
-    if (this.service.handleFreeze && holds.hasYoungEventWork()) {
-      this.scheduler.withholdNotifications();
-      await this.#callFreezeHook();
-    }
-    const hookHolds = new Set(holds.listBackgroundHolds().filter((it) => !earlierHolds.has(it)));
-    await waitForEventWork(Infinity, BLOCKING_AGE_MS);
-    await this.#endHookHolds(hookHolds);
-  }
-
-  /** They would block a replica's checkpoint, and so the pause that is meant to end them. */
-  async #endHookHolds(hookHolds: Set<HoldEntry>): Promise<void> {
-    const { holds } = this.state;
-    const { signal } = this.#move;
-    const listHolds = () => holds.listBackgroundHolds().filter((it) => hookHolds.has(it));
-    await waitForBlockers(() => listHolds().at(0), this.#forcedWaitMs, signal);
-    signal.throwIfAborted();
-    holds.abandonHolds(Infinity, listHolds());
-  }
-
-  async #callFreezeHook(): Promise<void> {
-    if (this.#hasCalledFreeze) return;
-    this.#hasCalledFreeze = true;
-    // A checkpoint may overlap a drain, and the next attempt may begin before the hook has ended.
-    const hold = this.state.holds.acquireHold("handleFreeze");
-    // The hook may wait for something that no longer happens after the abort.
-    const limitHold = () => {
-      hold.startTime = performance.now();
-      void setTimeout(ABORTED_HOOK_TIMEOUT_MS, undefined, { ref: false }).then(hold.release);
-    };
-    this.#move.signal.addEventListener("abort", limitHold);
-    try {
-      await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
-    } finally {
-      this.#move.signal.removeEventListener("abort", limitHold);
-      hold.release();
-    }
+  async #quiesceService(): Promise<void> {
+    const { service, state, scheduler, hooks } = this;
+    await new Quiescence(service, state, scheduler, hooks, this.#move).quiesceService();
+    this.#move.signal.throwIfAborted();
+    this.#sendAnswer(Reply.Quiesced);
   }
 
   #checkBlocker(): void {
@@ -246,7 +157,7 @@ export class Source {
   async #freezeService(): Promise<void> {
     const { isForced, signal } = this.#move;
     this.scheduler.suspendQueues();
-    await this.#callFreezeHook();
+    await this.hooks.callFreezeHook(this.#move);
     signal.throwIfAborted();
     const abandonTimer = isForced ? this.#startAbandoningHolds() : undefined;
     try {
@@ -268,12 +179,12 @@ export class Source {
 
   /** Interrupts each hold once it blocks. It interrupts all before the pause times out. */
   #startAbandoningHolds(): NodeJS.Timeout {
-    const startTime = performance.now();
-    const deadline = startTime + this.#forcedWaitMs;
+    const { holds, timeouts } = this.state;
+    const deadline = performance.now() + timeouts.interrupt_ms;
     return setInterval(() => {
       const now = performance.now();
       if (!this.#move.signal.aborted)
-        this.state.holds.abandonHolds(now < deadline ? now - BLOCKING_AGE_MS : Infinity);
+        holds.abandonHolds(now < deadline ? now - timeouts.blocking_age_ms : Infinity);
     }, ABANDON_INTERVAL_MS);
   }
 
@@ -347,7 +258,7 @@ export class Source {
       const result = this.#serializeState(() => this.service.snapshot());
       const snapshot = isPending(result) ? await result : result;
       if (this.state.inactiveOperationCount === operationCount) {
-        return this.#sendAnswer(Reply.Snapshot, 0, this.#appendEvents(normalizeState(snapshot)));
+        return this.#sendAnswer(Reply.Snapshot, this.#appendEvents(normalizeState(snapshot)));
       }
       // A task ran during an await. This snapshot may lack its change, but the next has it.
       this.state.flushDeferredCommands();
@@ -376,9 +287,9 @@ export class Source {
     }
   }
 
-  #sendAnswer(reply: Reply, id: number, payload?: string | Uint8Array): void {
-    this.state.writer.writeFrame(reply, id, payload);
-    this.#unansweredCount--;
+  #sendAnswer(reply: Reply, payload?: string | Uint8Array): void {
+    this.state.writer.writeFrame(reply, this.#unansweredIds[0], payload);
+    this.#unansweredIds.shift();
   }
 }
 

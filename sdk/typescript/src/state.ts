@@ -2,6 +2,7 @@
 
 import { ClosedInput } from "./closed-input.js";
 import { FrameWriter } from "./codec.js";
+import { DEFAULT_TIMEOUTS } from "./frames.js";
 import { Holds } from "./holds.js";
 import type { RequestHandler } from "./request-handler.js";
 import type { Subscription } from "./subscription.js";
@@ -28,8 +29,10 @@ export class InstanceState {
   readonly closedInput = new ClosedInput();
   /** The open streams whose client has sent `STOP_SENDING`, as far as `Writable` has reported it. */
   readonly stoppedStreams = new Set<number>();
-  /** Whether the sidecar can send a Close frame with a status, and go on reading. */
-  canFinishWithStatus = false;
+  /** The sidecar sets them in `Version`. */
+  timeouts = DEFAULT_TIMEOUTS;
+  /** False in the test kit, which sends no `Version`, and whose clients answer no Close frame. */
+  awaitsCloseFrames = false;
   /** By name. */
   readonly subscriptions = new Map<string, Subscription>();
   /** The test kit runs many instances in one process, and needs the same ids in each. */

@@ -27,12 +27,12 @@ export class Target {
     });
   }
 
-  confirmParts(): undefined {
+  confirmParts(requestId: number): undefined {
     this.state.handlePartsRestored();
-    this.#sendAnswer(Reply.Synced);
+    this.#sendAnswer(Reply.Synced, requestId);
   }
 
-  async restoreService(snapshot: Buffer): Promise<void> {
+  async restoreService(requestId: number, snapshot: Buffer): Promise<void> {
     this.state.discardDeferredCommands();
     for (const subscription of this.state.subscriptions.values()) {
       await this.#runStep(() => subscription.cutTarget());
@@ -43,7 +43,7 @@ export class Target {
       const message = "the context was used during the restore; start tasks in handleActivate";
       this.#failure ??= reportFailure(new Error(message));
     }
-    this.#sendAnswer(Reply.Restored);
+    this.#sendAnswer(Reply.Restored, requestId);
   }
 
   async #restoreSubscriptions(part: Buffer): Promise<void> {
@@ -66,8 +66,8 @@ export class Target {
     }
   }
 
-  #sendAnswer(reply: Reply): void {
+  #sendAnswer(reply: Reply, requestId: number): void {
     const [type, cause] = this.#failure ?? [reply];
-    this.state.writer.writeFrame(type, 0, cause);
+    this.state.writer.writeFrame(type, requestId, cause);
   }
 }

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { createWebSocketService, type WebSocketOptions } from "splice-sdk/ws";
 import { WebSocketServer } from "ws";
 
-import { Command, Event } from "../src/frames.js";
+import { Command, type DEFAULT_TIMEOUTS, Event } from "../src/frames.js";
 import {
   encodeJson,
   type Frame,
@@ -98,6 +98,10 @@ export class ServiceDriver {
     );
   }
 
+  setTimeouts(timeouts: Partial<typeof DEFAULT_TIMEOUTS>): Promise<void> {
+    return this.holder.sendEvent(Event.Version, 4, encodeJson(timeouts));
+  }
+
   /** Returns the payloads of all commands so far for `stream` that have one of `types`. */
   listOutput(stream: number, types = [Command.SendText, Command.SendBinary]): string[] {
     this.#commands.push(...takeCommands(this.holder));
@@ -106,7 +110,7 @@ export class ServiceDriver {
       .map(({ payload }) => payload.toString());
   }
 
-  /** `beforePause` runs between the drain and the pause. */
+  /** `beforePause` runs between `Drain` and `Quiesce`. */
   async moveService({
     isForced = false,
     beforePause = (): unknown => undefined,
@@ -117,6 +121,7 @@ export class ServiceDriver {
       const parts = await source.copyParts(Event.Prepare, Number(isForced));
       await source.requestAnswer(Event.Drain, parts);
       await beforePause();
+      await source.requestAnswer(Event.Quiesce, parts);
       const { payload } = await source.requestAnswer(Event.Freeze, parts);
       for (const [key, part] of parts) await target.sendEvent(Event.Part, key, part);
       await target.requestAnswer(Event.Restore, parts, payload.subarray(0, -8));

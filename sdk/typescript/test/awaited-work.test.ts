@@ -127,6 +127,7 @@ test("a forced move waits for a handler that has just started", async () => {
   }));
   await driver.holder.copyParts(Event.Prepare, 1);
   await driver.sendMessage(1);
+  await driver.holder.requestAnswer(Event.Quiesce, new Map());
   await driver.holder.requestAnswer(Event.Freeze, new Map());
   assert.deepEqual(driver.listOutput(1, [Command.SendText, Command.Interrupt]), ["done"]);
 });
@@ -134,7 +135,6 @@ test("a forced move waits for a handler that has just started", async () => {
 for (const order of ["before", "after"]) {
   test(`a complete forced move answers a message from just ${order} its drain`, async () => {
     const driver = await ServiceDriver.start((context) => ({
-      // Not declared `async`, so the drain lets the message reach the pause.
       handleMessage: (stream) => sleep(600, "done").then((it) => context.send(stream, it)),
       snapshot: () => "",
       restore() {},
@@ -158,7 +158,7 @@ test("a service continues after an error in handleAbort", async () => {
   await waitUntil(() => driver.listOutput(1).includes("served"));
 });
 
-test("a forced drain withholds new input, and ends the hold of its freeze hook", async () => {
+test("a forced Quiesce withholds new input, and ends the hold of its freeze hook", async () => {
   let isHoldFinished = false;
   const driver = await ServiceDriver.start((context) => ({
     handleMessage: async (stream, message) => context.send(stream, await sleep(300, message)),
@@ -175,7 +175,7 @@ test("a forced drain withholds new input, and ends the hold of its freeze hook",
   const { holder } = driver;
   for (const text of "abcde") await holder.sendEvent(Event.TextMessage, 1, Buffer.from(text));
   await holder.copyParts(Event.Prepare, 1);
-  await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
+  await holder.requestAnswer(Event.Quiesce, new Map());
   await holder.sendEvent(Event.TextMessage, 2, Buffer.from("late"));
   for (const step of [Event.Checkpoint, Event.Freeze]) {
     const { payload } = await holder.requestAnswer(step, new Map());
@@ -201,7 +201,7 @@ test("the pause of a forced move ends a young hold", async () => {
     return { snapshot: () => `finished: ${isHoldFinished}`, restore() {} };
   });
   await holder.copyParts(Event.Prepare, 1);
-  await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
+  await holder.requestAnswer(Event.Quiesce, new Map());
   startHold();
   const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
   assert.match(`${payload}`, /finished: false/);

@@ -32,6 +32,7 @@ function handleCommand(command, send) {
   if (command === "module") lostCount = lostCount + 1;
   if (command === "feed") spawn("cat").stdout.on("data", send);
   if (command === "ticks") return send(`${inactiveTickCount} ticks before the activation`);
+  if (command === "tick") return process.nextTick(send, "tock");
   if (command === "block") return new Promise(() => send("blocking"));
   if (command === "store") state.url = new URL("ws://unmovable");
   send(`count ${++state.count}`);

@@ -55,7 +55,7 @@ test("queued events wait for an asynchronous handleAbort", async () => {
 for (const hasReplica of [false, true]) {
   test(`a snapshot waits for an aborted handleFreeze, hasReplica=${hasReplica}`, async () => {
     let [callCount, finishedCount] = [0, 0];
-    const { holder } = await ServiceDriver.start(() => ({
+    const driver = await ServiceDriver.start(() => ({
       ...STATELESS_SERVICE,
       snapshot: () => `finished ${finishedCount}`,
       async handleFreeze() {
@@ -63,9 +63,11 @@ for (const hasReplica of [false, true]) {
         finishedCount++;
       },
     }));
+    const { holder } = driver;
+    await driver.setTimeouts({ freeze_hook_ms: 310 });
     if (hasReplica) await holder.copyParts(Event.Track, 1);
     await holder.copyParts(Event.Prepare, 0);
-    await holder.requestAnswer(Event.Drain, new Map(), undefined, 10);
+    await holder.requestAnswer(Event.Drain, new Map());
     const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
     await waitUntil(() => callCount === 1);
     await holder.sendEvent(Event.Resume);
@@ -99,18 +101,19 @@ test("an open that waits for its connection does not follow handleFreeze", async
   assert.deepEqual(calls, ["open", "data"]);
 });
 
-test("a handleFreeze that never settles does not block the moves after its abort", async () => {
+test("a handleFreeze that never settles refuses the later moves by name", async () => {
   let callCount = 0;
   const driver = await ServiceDriver.start(() => ({
     ...STATELESS_SERVICE,
     handleFreeze: () => ++callCount === 1 && new Promise(() => {}),
   }));
   const { holder } = driver;
+  await driver.setTimeouts({ freeze_hook_ms: 20, refusal_age_ms: 10 });
   await holder.copyParts(Event.Prepare, 0);
   const aborted = assert.rejects(holder.requestAnswer(Event.Freeze, new Map()), /aborted/);
   await waitUntil(() => callCount === 1);
   await holder.sendEvent(Event.Resume);
   await aborted;
-  await driver.moveService();
-  assert.equal(callCount, 2);
+  await assert.rejects(driver.moveService(), { isRefusal: true, message: /handleFreeze has not/ });
+  assert.equal(callCount, 1);
 });

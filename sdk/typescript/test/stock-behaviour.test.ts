@@ -125,7 +125,7 @@ async function startClosingServer(events: string[], closeTimeout?: number) {
       socket.close(4000);
     });
   });
-  await driver.holder.sendEvent(Event.Version, 3, Buffer.from([1, 0, 0, 0, 0, 0, 0, 0]));
+  await driver.setTimeouts({});
   return { driver, stream: await driver.connectWebSocket() };
 }
 

@@ -153,9 +153,10 @@ test("a move that is aborted during handleFreeze does not go on to the cut", asy
   await source.copyParts();
   const freeze = source.requestAnswer(Event.Freeze, new Map());
   await waitUntil(() => emitter.listenerCount("finish") > 0);
-  await source.sendEvent(Event.Resume);
+  const resumption = source.sendEvent(Event.Resume);
   await assert.rejects(freeze, /the move was aborted/);
   emitter.emit("finish");
+  await resumption;
   await setTimeout(20);
   broker.publishNumber();
   assert.deepEqual(broker.handled, ["0"]);

@@ -35,6 +35,8 @@ pub(crate) struct Blockers {
     pub(crate) is_move_forced: bool,
     /// The service has called `extend_prepare` since the source last checked its progress.
     pub(crate) is_prepare_extended: bool,
+    pub(crate) should_repeat_prepare: bool,
+    pub(crate) is_pause_next: bool,
 }
 
 impl Context {
@@ -64,6 +66,17 @@ impl Context {
     /// or copy a part.
     pub fn extend_prepare(&mut self) {
         self.blockers.is_prepare_extended = true;
+    }
+
+    /// Has [`poll_prepare`](crate::Service::poll_prepare) polled again after it was ready, once the
+    /// target has caught up with this move's copy. Work that stalls clients belongs there.
+    pub fn repeat_prepare_before_pause(&mut self) {
+        self.blockers.should_repeat_prepare = true;
+    }
+
+    /// Returns whether `poll_prepare` runs for [`Self::repeat_prepare_before_pause`].
+    pub fn is_pause_next(&self) -> bool {
+        self.blockers.is_pause_next
     }
 
     pub(crate) fn record_target_refusal(&mut self, cause: &str) {

@@ -1,15 +1,16 @@
 //! The Unix socket to the service, with its buffers.
 
 use std::{
-    fs::Permissions,
+    fs::{File, Permissions},
     io::{ErrorKind, Write},
     os::{
-        fd::{AsFd, BorrowedFd},
+        fd::{AsFd, AsRawFd, BorrowedFd},
         unix::{
             fs::PermissionsExt,
-            net::{UnixListener, UnixStream},
+            net::{SocketAddr, UnixListener, UnixStream},
         },
     },
+    process,
 };
 
 use anyhow::{Context, Result, bail};
@@ -22,8 +23,6 @@ use super::{
 };
 use crate::child::{Child, ChildArguments, is_descendant};
 
-/// In the payload of `Version`: `Finish` may carry the status of a Close frame.
-const FINISH_STATUS_FLAG: u64 = 1;
 const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
 /// With this much unwritten output, the service is behind and its input should pause.
 const CONGESTION_BYTES: usize = 64 << 10;
@@ -44,8 +43,15 @@ impl Channel {
         let directory = tempfile::Builder::new()
             .prefix("splice-sidecar-")
             .permissions(Permissions::from_mode(0o700))
-            .tempdir()?;
-        let path = directory.path().join("socket");
+            .tempdir()
+            .context("cannot create the socket's directory under TMPDIR")?;
+        let directory_file = File::open(&directory)?;
+        let mut path = directory.path().join("socket");
+        // A socket's address has only 107 bytes for its path.
+        if SocketAddr::from_pathname(&path).is_err() {
+            path =
+                format!("/proc/{}/fd/{}/socket", process::id(), directory_file.as_raw_fd()).into();
+        }
         let listener =
             UnixListener::bind(&path).with_context(|| format!("cannot bind {}", path.display()))?;
         listener.set_nonblocking(true)?;
@@ -56,7 +62,6 @@ impl Channel {
         socket.set_nonblocking(true)?;
         let mut channel = Self { socket, input: Vec::new(), output: BytesMut::new() };
         let hello = child.wait_for_start("send its hello", || channel.read_hello())?;
-        channel.push_event(Event::Version, hello.version, &FINISH_STATUS_FLAG.to_le_bytes());
         Ok((channel, child, hello))
     }
 
@@ -125,6 +130,11 @@ impl Channel {
             self.input.shrink_to(RETAINED_CAPACITY_BYTES);
         }
         Ok(())
+    }
+
+    /// Returns whether `consume_frames` has left a frame, or an error, for its next call.
+    pub fn has_frame(&self) -> bool {
+        !matches!(Frame::decode(&mut &self.input[..]), Ok(None))
     }
 
     fn read_hello(&mut self) -> Result<Option<Hello>> {

@@ -4,33 +4,42 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Buf;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use splice_sdk::{Options, PingHandling};
 
-use super::frame::{Frame, MAX_PAYLOAD_BYTES, Reply};
+use super::frame::{
+    ANSWERS_PINGS_FLAG, ANSWERS_REQUESTS_FLAG, ANSWERS_UPGRADES_FLAG, CHECKPOINTS_FLAG,
+    DEFAULT_TIMEOUTS, Frame, GETS_PINGS_FLAG, MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Reply, Timeouts,
+};
 
-const MIN_VERSION: u64 = 2;
-const MAX_VERSION: u64 = 3;
-const ANSWERS_UPGRADES_FLAG: u64 = 1;
-const ANSWERS_REQUESTS_FLAG: u64 = 2;
-const GETS_PINGS_FLAG: u64 = 4;
-const ANSWERS_PINGS_FLAG: u64 = 8;
-const CHECKPOINTS_FLAG: u64 = 16;
+const MIN_VERSION: u64 = Version::V3 as u64;
+/// In version 3, the libraries of release 0.3.0 lack this flag, and cannot checkpoint in a move.
 const CHECKPOINTS_DURING_MOVES_FLAG: u64 = 32;
+/// In the payload of version 3's `Version`: `Finish` may carry the status of a Close frame.
+const FINISH_STATUS_FLAG: u64 = 1;
 const REPLICA_REFUSAL: &str = "its program takes no checkpoints: only the Rust, Python and TypeScript \
  libraries do, without an adapter or a moved subscription";
+/// How far the freeze hook of an aborted move may stall clients beyond the freeze timeout.
+const FREEZE_HOOK_GRACE_MS: u64 = 300;
 /// Leaves room in a frame for the head of a request.
 const MAX_LIMIT_BYTES: usize = MAX_PAYLOAD_BYTES - (1 << 20);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Version {
+    /// That of release 0.4.0, without request ids and `Quiesce`.
+    V3 = 3,
+    V4 = 4,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The highest version that both sides speak.
-    pub version: u64,
+    pub version: Version,
     flags: u64,
     settings: Settings,
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Settings {
     message_limit_bytes: Option<usize>,
     request_body_limit_bytes: Option<usize>,
@@ -43,22 +52,38 @@ impl Hello {
     pub(super) fn decode(Frame { frame_type, id, mut payload }: Frame<'_>) -> Result<Self> {
         ensure!(frame_type == Reply::Hello as u8, "expected a hello, got frame type {frame_type}");
         let highest_version = payload.try_get_u64_le().unwrap_or(id).max(id);
-        let version = highest_version.min(MAX_VERSION);
+        let version = highest_version.min(PROTOCOL_VERSION);
         ensure!(
             version >= id.max(MIN_VERSION),
-            "protocol version {} is not supported; expected {MIN_VERSION} to {MAX_VERSION}",
+            "protocol version {} is not supported; expected {MIN_VERSION} to {PROTOCOL_VERSION}",
             version.max(id)
         );
-        let flags = payload.try_get_u64_le().unwrap_or(0);
-        if version == 2 {
-            let flags = flags & (ANSWERS_UPGRADES_FLAG | ANSWERS_REQUESTS_FLAG);
-            return Ok(Self { version, flags, settings: Settings::default() });
+        let version = if version == MIN_VERSION { Version::V3 } else { Version::V4 };
+        let mut flags = payload.try_get_u64_le().unwrap_or(0);
+        if version == Version::V3 && flags & CHECKPOINTS_DURING_MOVES_FLAG == 0 {
+            flags &= !CHECKPOINTS_FLAG;
         }
         let settings = match payload {
             [] => Settings::default(),
             json => serde_json::from_slice(json).context("the hello has invalid settings")?,
         };
         Ok(Self { version, flags, settings })
+    }
+
+    /// Returns the payload of `Version`, which has every timeout that the service applies.
+    pub fn encode_answer(&self, freeze_timeout: Duration) -> Result<Vec<u8>> {
+        if self.version == Version::V3 {
+            return Ok(FINISH_STATUS_FLAG.to_le_bytes().into());
+        }
+        let (freeze_ms, age_ms) =
+            (freeze_timeout.as_millis() as u64, DEFAULT_TIMEOUTS.blocking_age_ms);
+        Ok(serde_json::to_vec(&Timeouts {
+            refusal_age_ms: age_ms.max(freeze_ms),
+            // The rest of the pause is for the snapshot, because SIGTERM may allow no second attempt.
+            interrupt_ms: age_ms.min(freeze_ms * 2 / 5),
+            freeze_hook_ms: freeze_ms + FREEZE_HOOK_GRACE_MS,
+            ..DEFAULT_TIMEOUTS
+        })?)
     }
 
     /// Returns whether the service itself answers WebSocket upgrades, or other HTTP requests.
@@ -87,7 +112,7 @@ impl Hello {
         if !self.has_flag(CHECKPOINTS_FLAG) {
             options.replica_refusal = Some(REPLICA_REFUSAL.into());
         }
-        options.checkpoints_during_moves = self.has_flag(CHECKPOINTS_DURING_MOVES_FLAG);
+        options.checkpoints_during_moves = true;
         if self.has_flag(ANSWERS_PINGS_FLAG) {
             options.ping_handling = PingHandling::Manual;
         } else if self.has_flag(GETS_PINGS_FLAG) {
@@ -116,15 +141,26 @@ mod tests {
 
     #[test]
     fn highest_common_version_is_chosen() {
-        let greetings: [(u64, &[u64], u64); 5] =
-            [(1, &[2, 0], 2), (2, &[2, 3], 2), (2, &[], 2), (3, &[3], 3), (1, &[99], 3)];
+        let greetings: [(u64, &[u64], Version); 4] = [
+            (1, &[3, 0], Version::V3),
+            (3, &[], Version::V3),
+            (4, &[4], Version::V4),
+            (1, &[99], Version::V4),
+        ];
         for (lowest_version, numbers, expected) in greetings {
             assert_eq!(decode_hello(lowest_version, numbers, "").unwrap().version, expected);
         }
-        for version in [0, 1, 99] {
+        for version in [0, 2, 99] {
             let error = decode_hello(version, &[], "").unwrap_err().to_string();
             assert!(error.contains(&format!("version {version} is not supported")), "{error}");
         }
+    }
+
+    #[test]
+    fn default_timeouts_are_those_of_the_default_freeze_timeout() {
+        let answer =
+            decode_hello(4, &[], "").unwrap().encode_answer(Options::default().freeze_timeout);
+        assert_eq!(answer.unwrap(), serde_json::to_vec(&DEFAULT_TIMEOUTS).unwrap());
     }
 
     #[test]

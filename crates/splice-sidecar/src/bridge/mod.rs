@@ -7,18 +7,19 @@ mod descriptions;
 mod early_pongs;
 mod event_window;
 mod frame;
+mod handover;
 mod hello;
 mod http;
 mod input_quota;
-mod preparation;
 mod requests;
+mod state;
 mod unanswered_requests;
 
 use std::{
     mem,
     os::fd::{AsFd, BorrowedFd},
     task::{Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, ensure};
@@ -34,16 +35,15 @@ use self::{
     commands::{PendingAnswers, apply_command, encode_writable},
     descriptions::{describe_close, describe_stream},
     event_window::{EventWindow, OPEN_BYTES},
-    frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
+    frame::{Command, DEFAULT_TIMEOUTS, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
     hello::Hello,
     input_quota::InputQuotas,
-    preparation::Preparation,
-    requests::Requests,
+    state::{ChildState, Effect, Lifecycle},
 };
 use crate::child::{Child, ChildArguments, EXIT_KEY};
 
 /// How long the libraries wait for running work before the stop hook of a finish or termination.
-const STOP_WORK_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_WORK_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUTS.stop_ms);
 const CHANNEL_KEY: u32 = 0;
 /// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
@@ -52,17 +52,11 @@ pub(crate) struct Bridge {
     /// Declared before `child`, so that the child sees the socket close before it is waited for.
     channel: Channel,
     child: Child,
-    requests: Requests,
-    hello: Hello,
-    preparation: Preparation,
-    /// `Prepare` was sent, and `Resume` has not followed.
-    is_moving: bool,
     has_write_interest: bool,
+    start_time: Instant,
     freeze_timeout: Duration,
-    /// The channel may hold frames that follow the answer to `Checkpoint`.
-    has_deferred_frames: bool,
-    /// Parts were sent to the service since the last `Sync`.
-    has_unsynced_parts: bool,
+    hello: Hello,
+    state: ChildState,
     /// The answer to `Freeze` or `Checkpoint`, from its poll until `snapshot`.
     snapshot: Vec<u8>,
     /// The events that the last snapshot has left queued in the service, until the turn's end.
@@ -76,11 +70,6 @@ pub(crate) struct Bridge {
     has_responded: bool,
     subprotocols: Vec<String>,
     closed_streams: ClosedStreams,
-    /// The service has sent `FinishService`, after which it may exit at any time.
-    is_finished: bool,
-    was_activated: bool,
-    /// The finished service has exited or broken the protocol, so it answers no request.
-    has_failed_after_finish: bool,
 }
 
 impl Bridge {
@@ -90,30 +79,25 @@ impl Bridge {
         subprotocols: Vec<String>,
         build_options: impl FnOnce(&Hello) -> Options,
     ) -> anyhow::Result<(Self, Options)> {
-        let (channel, child, hello) = Channel::open(arguments)?;
+        let (mut channel, child, hello) = Channel::open(arguments)?;
         let options = build_options(&hello);
-        let (requests, answers) = Default::default();
+        let answer = hello.encode_answer(options.freeze_timeout)?;
+        channel.push_event(Event::Version, hello.version as u64, &answer);
         let quotas = InputQuotas::new(&options);
         let bridge = Self {
             window: EventWindow::new(),
             has_responded: false,
             channel,
             child,
-            requests,
+            state: ChildState::new(hello.version),
             hello,
-            preparation: Preparation::default(),
-            is_moving: false,
+            start_time: Instant::now(),
             freeze_timeout: options.freeze_timeout,
             has_write_interest: true,
-            has_deferred_frames: false,
-            is_finished: false,
-            was_activated: false,
-            has_failed_after_finish: false,
-            has_unsynced_parts: false,
             snapshot: Vec::new(),
             unhandled_events: Vec::new(),
             early_pongs: Vec::new(),
-            answers,
+            answers: PendingAnswers::default(),
             closed_streams: ClosedStreams::new(quotas.total_quota_bytes),
             quotas,
             subprotocols,
@@ -122,7 +106,7 @@ impl Bridge {
     }
 
     fn apply_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
-        if self.requests.has_checkpoint() {
+        if self.state.has_checkpoint() {
             return Ok(());
         }
         let is_congested = self.channel.is_congested();
@@ -130,7 +114,7 @@ impl Bridge {
             self.has_responded = true;
             if let Some(command) = Command::from_repr(frame_type) {
                 ensure!(
-                    self.requests.accepts_commands(),
+                    self.state.accepts_commands(),
                     "the service sent {command:?} while it was not active"
                 );
                 // A fenced instance is inactive before its service knows.
@@ -161,56 +145,48 @@ impl Bridge {
             if reply == Reply::Pong {
                 let stream = StreamId(id);
                 self.quotas.renew_quota(context, stream);
-                if self.requests.is_checkpoint_pending() && context.stream_info(stream).is_none() {
+                if self.state.is_checkpoint_pending() && context.stream_info(stream).is_none() {
                     self.early_pongs.push(stream);
                 } else {
                     self.closed_streams.handle_stream_pong(context, stream);
                 }
                 return Ok(true);
             }
-            if self.requests.handle_reply(reply, id, payload)? {
-                let part = (reply == Reply::Part).then_some(payload);
-                match reply {
-                    Reply::Part | Reply::PartRemoved if self.requests.is_checkpoint_pending() => {
-                        context.copy_replica_part(id, part)
+            let part = (reply == Reply::Part).then_some(payload);
+            match self.state.handle_reply(reply, id, payload)? {
+                Effect::None => {}
+                Effect::CopyPart => context.copy_part(id, part),
+                Effect::CopyCheckpointPart => context.copy_replica_part(id, part),
+                Effect::RestartRounds => context.restart_copy_rounds(),
+                Effect::EndSlice { dirty_count } => {
+                    if context.end_copy_slice(dirty_count) {
+                        self.state.handle_convergence();
                     }
-                    Reply::Part | Reply::PartRemoved => context.copy_part(id, part),
-                    Reply::Copied => self.preparation.has_converged = context.end_copy_slice(id),
-                    _ => {}
                 }
             }
-            Ok(!self.requests.has_checkpoint())
+            Ok(!self.state.has_checkpoint())
         })?;
-        self.has_deferred_frames = self.requests.has_checkpoint();
         self.send_answers();
         Ok(())
     }
 
     fn check_child(&mut self, context: &mut Context, result: anyhow::Result<()>) {
-        self.is_finished = context.is_finishing();
-        self.has_failed_after_finish |= self.is_finished && result.is_err();
-        if let Err(error) = result
-            && !self.is_finished
-        {
-            context.fail(format!("{error:#}"));
+        self.follow_finish(context);
+        match result {
+            Ok(()) => {}
+            Err(_) if context.is_finishing() => self.state.lifecycle = Lifecycle::Exited,
+            Err(error) => context.fail(format!("{error:#}")),
         }
     }
 
-    fn ensure_answering(&self) -> Result {
-        match self.has_failed_after_finish {
-            true => Err("the finished service has exited".into()),
-            false => Ok(()),
-        }
-    }
-
-    fn send_request(&mut self, request: Event, payload: &[u8]) {
-        if self.requests.start_request(request) {
-            self.channel.push_event(request, 0, payload);
+    fn follow_finish(&mut self, context: &Context) {
+        if context.is_finishing() && self.state.lifecycle == Lifecycle::Running {
+            self.state.lifecycle = Lifecycle::Finished;
         }
     }
 
     fn send_answers(&mut self) {
-        if self.requests.accepts_events() {
+        if self.state.accepts_events() {
             self.channel.push_encoded_events(&self.answers.events);
             self.answers.events.clear();
         }
@@ -282,7 +258,7 @@ impl Bridge {
     }
 
     fn send_batch_ping(&mut self, context: &Context, is_turn_end: bool) {
-        if self.requests.accepts_events() && self.window.poll_ping(is_turn_end, context.now()) {
+        if self.state.accepts_events() && self.window.poll_ping(is_turn_end, context.now()) {
             self.channel.push_event(Event::Ping, 0, &[]);
             self.closed_streams.record_batch_ping();
         }
@@ -291,7 +267,7 @@ impl Bridge {
     /// While the service is behind, input stays in the SDK, where it holds the clients' credit.
     fn flush_events(&mut self, context: &mut Context) {
         if let Err(error) = self.channel.write_output()
-            && !self.is_finished
+            && self.state.lifecycle == Lifecycle::Running
         {
             context.fail(format!("{:#}", self.child.add_exit_status(error)));
         } else if self.channel.backlog_bytes() > MAX_EVENT_BACKLOG_BYTES {
@@ -337,7 +313,7 @@ impl Service for Bridge {
         if mem::take(&mut self.has_responded) {
             return Poll::Ready(());
         }
-        if self.requests.accepts_events() && self.window.poll_health_ping(context.now()) {
+        if self.state.accepts_events() && self.window.poll_health_ping(context.now()) {
             self.channel.push_event(Event::Ping, 0, &[]);
         }
         Poll::Pending
@@ -346,10 +322,10 @@ impl Service for Bridge {
     fn handle_turn_end(&mut self, context: &mut Context) {
         // A background task may change the state at any time, and no frame tells.
         context.request_checkpoint();
-        if self.requests.accepts_events() && context.is_active() {
+        if self.state.accepts_events() && context.is_active() {
             self.repeat_early_pings(context);
         }
-        if self.has_deferred_frames {
+        if self.channel.has_frame() {
             let result = self.apply_frames(context);
             self.check_child(context, result);
         }
@@ -359,7 +335,7 @@ impl Service for Bridge {
     }
 
     fn handle_activate(&mut self, context: &mut Context, activation: Activation) {
-        (self.was_activated, self.is_finished) = (true, context.is_finishing());
+        self.follow_finish(context);
         let mut payload = json!(context.instance());
         payload["activation"] = json!(activation);
         self.push_json_event(Event::Activate, 0, &payload);
@@ -370,18 +346,18 @@ impl Service for Bridge {
         for stream in self.quotas.record_moved_input(context, &self.answers.events) {
             Event::Ping.encode(stream.0, &[], &mut self.answers.events);
         }
-        self.requests.record_resumption();
+        self.state.handle_resumption();
         self.send_answers();
     }
 
     fn handle_stop(&mut self, reason: StopReason) {
         // A replica that was never activated with the state must not store a result.
-        self.is_finished &= self.was_activated;
-        let payload = if self.is_finished { json!("finished") } else { json!(reason) };
+        let is_finished = self.state.lifecycle != Lifecycle::Running && self.state.was_activated();
+        let payload = if is_finished { json!("finished") } else { json!(reason) };
         self.push_json_event(Event::Stop, 0, &payload);
         let _ = self.channel.write_output();
         // No takeover waits for a finished service, so it gets the longer timeout.
-        let reason = if self.is_finished { StopReason::Terminated } else { reason };
+        let reason = if is_finished { StopReason::Terminated } else { reason };
         let has_work = reason == StopReason::Terminated;
         self.child.finish_stop(reason, if has_work { STOP_WORK_TIMEOUT } else { Duration::ZERO });
     }
@@ -490,14 +466,8 @@ impl Service for Bridge {
     }
 
     fn handle_prepare(&mut self, context: &mut Context) {
-        let has_version_3 = self.hello.version >= 3;
-        self.channel.push_event(
-            Event::Prepare,
-            (has_version_3 && context.is_move_forced()).into(),
-            &[],
-        );
-        self.preparation = Preparation::new(has_version_3);
-        self.is_moving = true;
+        self.channel.push_event(Event::Prepare, context.is_move_forced().into(), &[]);
+        self.state.handle_prepare();
     }
 
     fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
@@ -505,8 +475,8 @@ impl Service for Bridge {
     }
 
     fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
-        self.send_request(Event::Freeze, &[]);
-        self.snapshot = ready!(self.requests.poll_answer())?;
+        let progress = self.state.poll_freeze();
+        self.snapshot = ready!(self.apply_progress(progress))?;
         Poll::Ready(Ok(()))
     }
 
@@ -518,52 +488,40 @@ impl Service for Bridge {
 
     fn handle_abort(&mut self, _: &mut Context) {
         self.channel.push_event(Event::Resume, 0, &[]);
-        self.is_moving = false;
-        self.requests.record_resumption();
+        self.state.handle_resumption();
         self.send_answers();
     }
 
     fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
         self.channel.push_event(Event::Track, is_on.into(), &[]);
-        if self.is_moving {
-            self.requests.cancel_checkpoint();
-        } else {
-            self.preparation = Preparation::new(false);
-            self.requests.record_resumption();
-        }
+        self.state.handle_replication(is_on);
         self.send_answers();
     }
 
     fn poll_checkpoint(&mut self, _: &mut Context) -> Poll<Result> {
-        self.ensure_answering()?;
-        if self.requests.start_checkpoint() {
-            self.channel.push_event(Event::Checkpoint, 0, &[]);
-        }
-        self.snapshot = ready!(self.requests.poll_checkpoint())?;
+        let progress = self.state.poll_checkpoint();
+        self.snapshot = ready!(self.apply_progress(progress))?;
         Poll::Ready(Ok(()))
     }
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
         let event = if part.is_some() { Event::Part } else { Event::PartRemoved };
         self.channel.push_event(event, key, part.unwrap_or_default());
-        self.has_unsynced_parts = true;
+        self.state.handle_restored_part();
         Ok(())
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         let (snapshot, answers) = PendingAnswers::split_trailer(checkpoint)?;
         self.answers = answers;
-        self.has_unsynced_parts = false;
-        self.send_request(Event::Restore, snapshot);
+        let request = self.state.start_restore();
+        self.send_request(request, snapshot);
         Ok(())
     }
 
     /// A part that is only in the socket is not applied, and the pause would wait behind it.
     fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
-        self.ensure_answering()?;
-        if mem::take(&mut self.has_unsynced_parts) {
-            self.send_request(Event::Sync, &[]);
-        }
-        self.requests.poll_answer().map_ok(drop)
+        let progress = self.state.poll_restore();
+        self.apply_progress(progress).map_ok(drop)
     }
 }

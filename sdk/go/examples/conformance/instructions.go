@@ -55,6 +55,7 @@ func (s *service) listOperations() map[string]any {
 		"send_ping":         func(id streamID, m message) error { return s.SendPing(id, m.Data) },
 		"send_pong":         func(id streamID, m message) error { return s.SendPong(id, m.Data) },
 		"report_hooks":      func() { s.reportsHooks = true },
+		"block_hook":        func(name string) { s.blockedHook = name },
 		"set_timer":         func(key uint64, delay seconds) error { return s.SetTimer(key, time.Duration(delay)) },
 		"set_state":         func(text string) { s.state = []byte(text) },
 		"set_part":          func(key uint64, text string) { s.parts[key] = []byte(text); s.MarkDirty(key) },

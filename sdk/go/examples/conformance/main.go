@@ -25,6 +25,7 @@ type service struct {
 	*splice.Context
 	state               []byte
 	parts               map[uint64][]byte
+	blockedHook         string
 	reportsHooks        bool
 	snapshotInstruction json.RawMessage
 	// continuation is closed, and replaced, by the instruction "continue".
@@ -53,6 +54,8 @@ func createService(context *splice.Context) (splice.Service, error) {
 		HandleData:            createReporter[splice.StreamID, []byte](s, "data"),
 		HandlePing:            createReporter[splice.StreamID, []byte](s, "ping"),
 		HandlePong:            createReporter[splice.StreamID, []byte](s, "pong"),
+		IsDrained:             func() bool { return string(s.state) != "undrained" },
+		HandleDrain:           func() error { return s.reportHook("drain") },
 		HandleFreeze:          func() error { return s.reportHook("freeze") },
 		HandleAbort:           func() error { return s.reportHook("abort") },
 		HandleClose:           createReporter[splice.StreamID, splice.CloseReason](s, "close"),
@@ -85,7 +88,14 @@ func (s *service) reportEvent(name string, id uint64, values ...any) error {
 }
 
 func (s *service) reportHook(name string) error {
-	if !s.reportsHooks {
+	if s.blockedHook == name {
+		s.blockedHook = ""
+		s.sendReport(name)
+		continuation := s.continuation
+		s.Await(func() { <-continuation })
+		return s.sendReport(name + "_end")
+	}
+	if !s.reportsHooks || name == "drain" {
 		return nil
 	}
 	return s.sendReport(name)

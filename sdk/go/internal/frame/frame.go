@@ -6,12 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 )
 
 const (
 	headerBytes = 13
-	// MaxPayloadBytes is the protocol's limit for one payload.
-	MaxPayloadBytes = 256 << 20
 	// ExpectationPart is the key under which a ConnServer sends its checks, with the snapshot.
 	ExpectationPart = 1<<64 - 2
 )
@@ -19,89 +18,11 @@ const (
 // Type identifies an event, a command or a reply.
 type Type uint8
 
-// Events of clients and timers.
-const (
-	Activate Type = iota + 1
-	Stop
-	Open
-	Data
-	BinaryMessage
-	TextMessage
-	Finish
-	Close
-	Writable
-	StreamStatus
-	ConnectionOpen
-	Datagram
-	ConnectionClose
-	StreamOpened
-	Timer
-	Ping
-	Version
-	WebSocketUpgrade
-	HTTPRequest
-	HTTPClose
-	WebSocketPing
-	WebSocketPong
-	StreamConnection
-)
+// Milliseconds is a timeout as the sidecar encodes it.
+type Milliseconds int64
 
-// Events of a handover.
-const (
-	Prepare Type = iota + 32
-	Copy
-	Freeze
-	Resume
-	RestorePart
-	RemovePart
-	Restore
-	Sync
-	Drain
-)
-
-// Commands.
-const (
-	SendBinary Type = iota + 64
-	SendText
-	BroadcastBinary
-	BroadcastText
-	FinishStream
-	CloseStream
-	CloseWebSocket
-	Reset
-	PauseReading
-	ResumeReading
-	RequestWritable
-	RequestStatus
-	SendDatagram
-	OpenStream
-	CloseConnection
-	SetTimer
-	CancelTimer
-	FinishConnection
-	Respond
-	StartResponse
-	FinishService
-	SendPing
-	SendPong
-	SetMoveBlocker
-	Interrupt
-)
-
-// Replies.
-const (
-	Hello Type = iota + 96
-	Part
-	PartRemoved
-	Copied
-	Snapshot
-	Restored
-	Failed
-	Synced
-	Pong
-	Drained
-	Refused
-)
+// Duration converts the timeout.
+func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
 // Frame is one message in either direction.
 type Frame struct {

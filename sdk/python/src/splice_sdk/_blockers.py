@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from math import inf
 from time import monotonic
 
 from ._awaiting import run_queued_callbacks, wait_until_idle
@@ -11,14 +10,10 @@ from ._encoding import encode_frame
 from ._frames import Command
 from ._state import Hold, InstanceState, MoveRefusedError, logger
 
-# A move waits for work up to this age. Older work blocks it, unless the pause may be longer.
-DRAIN_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.002
 REPORT_INTERVAL_S = 1
 # In the pause of a forced move: the time for the cleanup after an interrupt.
 CLEANUP_WAIT_S = 0.1
-# The share of the freeze timeout that young work gets there. SIGTERM may allow no second attempt.
-FORCED_WAIT_FRACTION = 0.4
 
 
 def list_holds(state: InstanceState, min_age_s: float) -> list[Hold]:
@@ -28,40 +23,18 @@ def list_holds(state: InstanceState, min_age_s: float) -> list[Hold]:
 
 async def wait_for_current_holds(state: InstanceState) -> None:
     """Return once each hold that exists now has ended, or is old enough to block the move."""
-    pending = dict(state.holds)
+    pending, max_age_s = dict(state.holds), state.timeouts.blocking_age_s
     while pending := {
         hold: start_time
         for hold, start_time in pending.items()
-        if state.holds.get(hold) == start_time and monotonic() < start_time + DRAIN_TIMEOUT_S
+        if state.holds.get(hold) == start_time and monotonic() < start_time + max_age_s
     }:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-def has_young_event_work(state: InstanceState, latest_time: float = inf) -> bool:
-    earliest_time = monotonic() - DRAIN_TIMEOUT_S
-    return any(
-        hold.is_event_work and earliest_time < start_time <= latest_time
-        for hold, start_time in state.holds.items()
-    )
-
-
-async def wait_for_event_work(
-    state: InstanceState, latest_time: float = inf, timeout_s: float = inf
-) -> None:
-    """Wait for the young event work that has started by `latest_time`."""
-    deadline = monotonic() + min(timeout_s, DRAIN_TIMEOUT_S)
-    while has_young_event_work(state, latest_time) and monotonic() < deadline:
-        await asyncio.sleep(POLL_INTERVAL_S)
-
-
-def get_forced_wait_s(state: InstanceState) -> float:
-    # The test kit has no freeze timeout.
-    return min(state.freeze_timeout_s * FORCED_WAIT_FRACTION or DRAIN_TIMEOUT_S, DRAIN_TIMEOUT_S)
-
-
 async def end_background_holds(state: InstanceState, holds: set[Hold]) -> None:
     """Interrupt those of `holds` that outlast the wait of a forced move's pause."""
-    deadline = monotonic() + get_forced_wait_s(state)
+    deadline = monotonic() + state.timeouts.interrupt_s
     while holds & state.holds.keys() and monotonic() < deadline:
         await asyncio.sleep(POLL_INTERVAL_S)
     for hold in holds & state.holds.keys():
@@ -71,13 +44,13 @@ async def end_background_holds(state: InstanceState, holds: set[Hold]) -> None:
 
 async def interrupt_holds(state: InstanceState, start_time: float) -> None:
     """End the holds of a forced move's pause: old ones at once, and all before it times out."""
-    deadline = start_time + get_forced_wait_s(state)
+    deadline = start_time + state.timeouts.interrupt_s
     interrupted: set[Hold] = set()
     await run_queued_callbacks()
     while state.holds.keys() - interrupted:
         # Holds that always overlap never become old.
         is_expired = monotonic() >= deadline
-        holds = list_holds(state, 0 if is_expired else DRAIN_TIMEOUT_S)
+        holds = list_holds(state, 0 if is_expired else state.timeouts.blocking_age_s)
         holds = [hold for hold in holds if hold not in interrupted]
         blocking_holds = [hold for hold in holds if hold.blocks_others]
         for hold in blocking_holds or holds:
@@ -120,7 +93,7 @@ class BlockerMonitor:
         cause = self._find_service_blocker() or ""
         if not cause and state.subscriptions:
             cause = state.subscriptions.find_blocker() or ""
-        max_age_s = max(DRAIN_TIMEOUT_S, state.freeze_timeout_s)
+        max_age_s = state.timeouts.refusal_age_s
         if not cause and (holds := list_holds(state, max_age_s)):
             hold = max(holds, key=lambda hold: hold.blocks_others)
             cause = f"{hold.cause} has lasted over {max_age_s:g} s"

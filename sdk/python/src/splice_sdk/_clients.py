@@ -15,7 +15,7 @@ from ._state import InstanceState, logger
 
 # A closed stream no longer counts against its connection's stream limit, but its handlers remain.
 MAX_CLOSING_STREAM_COUNT = 1024
-# Stands for the connection of a stream that has none, or that an older sidecar has moved.
+# Stands for the connection of a stream that has none.
 UNKNOWN_CONNECTION = 0
 FAILED_OPEN_KEY = -1
 FIRST_TIMER_KEY = -2

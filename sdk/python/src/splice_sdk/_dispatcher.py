@@ -5,24 +5,16 @@ import contextlib
 import json
 from collections.abc import Awaitable
 
-from ._awaiting import (
-    SERVICE_ERRORS,
-    get_awaitable,
-    raise_if_cancelled,
-    resolve_result,
-    wait_until_idle,
-)
+from ._awaiting import resolve_result, wait_until_idle
 from ._blockers import BlockerMonitor
 from ._clients import ClientEvents
 from ._context import Context
-from ._frames import HEADER, Event
+from ._frames import HEADER, Event, Timeouts
 from ._handover import ReplicaSource, Source, Target
+from ._hooks import MoveHooks
 from ._service import Service
-from ._state import InstanceState, logger
+from ._state import InstanceState
 from ._types import InstanceInfo, StopReason
-
-# Leaves `handle_stop` most of the 5 s after which the sidecar kills the process.
-TERMINATION_TIMEOUT_S = 2
 
 
 class Dispatcher:
@@ -31,8 +23,9 @@ class Dispatcher:
         self._state = state
         self._clients = ClientEvents(service, context, state)
         self._blockers = BlockerMonitor(state, service.find_move_blocker)
-        self._source = Source(service, state, self._clients.scheduler, self._blockers)
-        self._replica = ReplicaSource(service, state, self._clients.scheduler, self._blockers)
+        self._hooks = MoveHooks(service, state)
+        arguments = (service, state, self._clients.scheduler, self._blockers, self._hooks)
+        self._source, self._replica = Source(*arguments), ReplicaSource(*arguments)
         # The later of `Prepare` and `Track` decides whose parts `Copy` asks for.
         self._copying_source = self._source
         self._target = Target(service, state)
@@ -64,14 +57,16 @@ class Dispatcher:
         self, event: int, frame_id: int, payload: bytes
     ) -> Awaitable[object] | None:
         match event:
+            case Event.VERSION:
+                self._state.timeouts = decode_timeouts(payload)
             case Event.PART:
                 return self._target.restore_part(frame_id, payload)
             case Event.PART_REMOVED:
                 return self._target.restore_part(frame_id, None)
             case Event.SYNC:
-                return self._target.confirm_parts()
+                return self._target.confirm_parts(frame_id)
             case Event.RESTORE:
-                return self._target.restore_service(payload)
+                return self._target.restore_service(frame_id, payload)
             case Event.ACTIVATE:
                 self._state.activate_service()
                 self._blockers.start_reports()
@@ -80,15 +75,12 @@ class Dispatcher:
                 self._state.is_move_forced = frame_id == 1
                 self._copying_source = self._source
                 self._source.schedule_step(event)
-            case Event.DRAIN:
-                self._state.freeze_timeout_s = frame_id / 1000
-                self._source.schedule_step(event)
+            case Event.DRAIN | Event.QUIESCE | Event.FREEZE:
+                self._source.schedule_step(event, frame_id)
             case Event.COPY:
-                self._copying_source.schedule_step(event)
+                self._copying_source.schedule_step(event, frame_id)
             case Event.CHECKPOINT:
-                self._replica.schedule_step(event)
-            case Event.FREEZE:
-                self._source.schedule_step(event)
+                self._replica.schedule_step(event, frame_id)
             case Event.TRACK:
                 self._replica.abort_steps()
                 self._copying_source = self._replica if frame_id else self._source
@@ -96,8 +88,6 @@ class Dispatcher:
                     self._replica.schedule_step(Event.PREPARE)
             case Event.RESUME:
                 self._source.abort_steps()
-                if self._source.is_in_freeze_hook:
-                    return self._handle_abort_after_freeze_hook()
                 return self._handle_abort()
             case Event.STOP:
                 return self._handle_stop(json.loads(payload))
@@ -111,34 +101,22 @@ class Dispatcher:
         await resolve_result(self._service.handle_activate(instance), "handle_activate")
         self._state.set_input_withheld(False)
 
-    async def _handle_abort_after_freeze_hook(self) -> None:
-        await self._source.finish_freeze_hook()
-        await self._handle_abort()
-
-    def _handle_abort(self) -> Awaitable[None]:
-        """An aborted move costs no connection, so an error of the hook is only logged."""
-
-        async def resume_events(awaitable: Awaitable[object] | None) -> None:
-            try:
-                await resolve_result(awaitable, None)
-            except SERVICE_ERRORS:
-                raise_if_cancelled()
-                logger.exception("handle_abort failed")
-            self._clients.scheduler.admit_events()
-            self._clients.scheduler.resume_queues()
-            await asyncio.sleep(0)  # Each queue's first event precedes the later frames.
-
-        try:
-            return resume_events(get_awaitable(self._service.handle_abort()))
-        except SERVICE_ERRORS:
-            logger.exception("handle_abort failed")
-            return resume_events(None)
+    async def _handle_abort(self) -> None:
+        await self._hooks.call_abort_hook()
+        self._clients.scheduler.admit_events()
+        self._clients.scheduler.resume_queues()
+        await asyncio.sleep(0)  # Each queue's first event precedes the later frames.
 
     async def _handle_stop(self, reason: StopReason) -> None:
         if reason in ("terminated", "finished"):
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(wait_until_idle(self._state), TERMINATION_TIMEOUT_S)
+                await asyncio.wait_for(wait_until_idle(self._state), self._state.timeouts.stop_s)
         self.stop_service()
         await resolve_result(self._service.handle_stop(reason), "handle_stop")
         if self._state.subscriptions:
             await self._state.subscriptions.close_subscribers()
+
+
+def decode_timeouts(payload: bytes) -> Timeouts:
+    fields = {f"{name.removesuffix('_ms')}_s": it for name, it in json.loads(payload).items()}
+    return Timeouts(**{name: fields[name] / 1000 for name in Timeouts._fields if name in fields})

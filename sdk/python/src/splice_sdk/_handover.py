@@ -6,7 +6,6 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import AsyncIterable, Awaitable, Callable
 from functools import partial
-from math import inf
 from typing import Any
 
 from ._awaiting import (
@@ -19,87 +18,71 @@ from ._awaiting import (
 )
 from ._blockers import (
     CLEANUP_WAIT_S,
+    POLL_INTERVAL_S,
     BlockerMonitor,
-    end_background_holds,
-    has_young_event_work,
     interrupt_holds,
     wait_for_current_holds,
-    wait_for_event_work,
 )
 from ._encoding import encode_frame, encode_ids, encode_payload
 from ._frames import Event, Reply
+from ._hooks import MoveHooks
+from ._quiescence import quiesce_service
 from ._scheduler import Scheduler
-from ._service import Service, has_async_handler
-from ._state import Hold, InstanceState, MoveRefusedError, logger
+from ._service import Service
+from ._state import InstanceState, MoveRefusedError, logger
 from ._subscriptions import SUBSCRIPTIONS_PART_KEY
+from ._types import Payload
 
 # One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
 SLICE_BYTES = 128 << 10
 SLICE_DURATION_S = 0.001
 MAX_SNAPSHOT_ATTEMPTS = 5
-# How long a forced drain waits for running handlers before it calls `handle_freeze`.
-FREEZE_HOOK_DELAY_S = 0.2
-# How far an aborted `handle_freeze` may exceed the freeze timeout. Clients stall meanwhile.
-FREEZE_HOOK_GRACE_S = 0.3
-# Replication starts only after the handlers and holds of this age have ended.
-SLOW_HOLD_AGE_S = 1.0
 SLOW_HOLD_POLL_INTERVAL_S = 0.02
+
+# The type and payload of `Failed` or `Refused`.
+Failure = tuple[Reply, bytes]
 
 
 class Source:
     """Runs the steps of a move or a checkpoint in a task, so that other events are still read."""
 
-    _failure_id = 0
-
     def __init__(
-        self, service: Service, state: InstanceState, scheduler: Scheduler, blockers: BlockerMonitor
+        self,
+        service: Service,
+        state: InstanceState,
+        scheduler: Scheduler,
+        blockers: BlockerMonitor,
+        hooks: MoveHooks,
     ) -> None:
         self._blockers = blockers
+        self._hooks = hooks
         self._scheduler = scheduler
         self._service = service
         self._state = state
-        # The steps that are not finished. `_task` runs the first.
-        self._steps: deque[int] = deque()
+        # The event and request id of each unfinished step. `_task` runs the first.
+        self._steps: deque[tuple[int, int]] = deque()
         self._task: asyncio.Task[None] | None = None
-        # The `Failed` frame for the first error of this move. It answers every later request.
-        self._failure: bytes | None = None
-        self._has_called_freeze = False
-        # While an `async` `handle_freeze` runs: its task, and when an abort may cancel it.
-        self._running_hook: tuple[asyncio.Task[None], float] | None = None
+        # The first error of this move. It answers every later request.
+        self._failure: Failure | None = None
 
-    def schedule_step(self, event: int) -> None:
-        self._steps.append(event)
+    def schedule_step(self, event: int, request_id: int = 0) -> None:
+        self._steps.append((event, request_id))
         if len(self._steps) == 1:
             self._task = asyncio.Task(self._run_steps())  # Never starts eagerly.
 
     def abort_steps(self) -> None:
         """Answer the outstanding requests at once, because their steps may never finish."""
-        if Event.FREEZE in self._steps and (hold := next(iter(self._state.holds), None)):
+        if self._has_step(Event.FREEZE) and (hold := next(iter(self._state.holds), None)):
             logger.warning("the move was aborted while it waited for %s", hold.cause)
-        for event in self._steps:
+        for event, request_id in self._steps:
             if event != Event.PREPARE:
-                self._state.write_frame(
-                    encode_frame(Reply.FAILED, self._failure_id, "the move was aborted")
-                )
+                frame = encode_frame(Reply.FAILED, request_id, "the move was aborted")
+                self._state.write_frame(frame)
         self._end_tracking()
-        if self._running_hook:
-            self._task = None  # The step ends after the hook. See `finish_freeze_hook`.
         self.cancel_steps()
 
-    @property
-    def is_in_freeze_hook(self) -> bool:
-        return self._running_hook is not None
-
-    async def finish_freeze_hook(self) -> None:
-        """Wait for the hook of an aborted move, which a cancellation could leave half done."""
-        if self._running_hook:
-            (task, deadline), self._running_hook = self._running_hook, None
-            await asyncio.wait([task], timeout=deadline - time.monotonic())
-            if task.cancel():
-                logger.warning(
-                    "handle_freeze is cancelled, because it outlasted the freeze timeout"
-                )
-                await run_queued_callbacks()
+    def _has_step(self, event: Event) -> bool:
+        return any(step[0] == event for step in self._steps)
 
     def _start_tracking(self) -> OrderedDict[int, None]:
         self._state.dirty_parts = OrderedDict()
@@ -110,7 +93,6 @@ class Source:
 
     def _end_tracking(self) -> None:
         self._state.dirty_parts, self._state.is_move_forced = None, False
-        self._has_called_freeze = False
         if self._state.subscriptions:
             self._state.subscriptions.end_move()
         self._activate_service()  # The queued events wait for `handle_abort`.
@@ -128,15 +110,16 @@ class Source:
 
     async def _run_steps(self) -> None:
         while self._steps:
-            event, answer = self._steps[0], b""
+            (event, request_id), answer = self._steps[0], b""
             try:
-                answer = self._failure or await self._run_step(event)
+                if not self._failure:
+                    answer = await self._run_step(event, request_id)
             except SERVICE_ERRORS as error:
                 self._raise_if_aborted()
-                self._failure = report_failure(error, self._failure_id)
+                self._failure = report_failure(error)
             self._raise_if_aborted()
             if event != Event.PREPARE:
-                self._state.write_frame(self._failure or answer)
+                self._state.write_frame(encode_failure(self._failure, request_id) or answer)
             self._steps.popleft()
             if event == Event.CHECKPOINT:
                 self._resume_service()
@@ -149,54 +132,40 @@ class Source:
         self._state.activate_service()
         self._state.set_input_withheld(False)
 
-    async def _run_step(self, event: int) -> bytes:
+    async def _run_step(self, event: int, request_id: int) -> bytes:
         """Return the answer, which is empty for `Prepare`."""
         if event == Event.DRAIN:
-            self._blockers.check_movable()
-            await resolve_result(self._service.handle_drain(), None)
-            self._raise_if_aborted()
-            self._blockers.check_movable()
-            await wait_for_current_holds(self._state)
+            await self._drain_service()
+            return encode_frame(Reply.DRAINED, request_id)
+        if event == Event.QUIESCE:
             if self._state.is_move_forced:
-                await self._finish_young_handlers()
-            self._blockers.check_movable()
-            return encode_frame(Reply.DRAINED, 0)
+                await quiesce_service(self._service, self._state, self._scheduler, self._hooks)
+            return encode_frame(Reply.QUIESCED, request_id)
         if event in (Event.FREEZE, Event.CHECKPOINT):
             self._scheduler.suspend_queues()
-            await (self._finish_work() if event == Event.FREEZE else wait_until_idle(self._state))
+            await self._finish_work()
             self._raise_if_aborted()
-            return await self._take_snapshot()
+            return await self._take_snapshot(request_id)
         if event == Event.COPY:
             await self._copy_parts(SLICE_BYTES, SLICE_DURATION_S)
-            return encode_frame(Reply.COPIED, len(self._get_dirty_parts() or ()))
+            dirty_count = len(self._get_dirty_parts() or ())
+            return encode_frame(Reply.COPIED, request_id, encode_ids([dirty_count]))
         await self._mark_all_parts_dirty()
         return b""
 
-    async def _finish_young_handlers(self) -> None:
-        """The pause of a forced move would interrupt a handler that starts before it."""
-        service, state = self._service, self._state
-        # Withheld input also waits for the copy rounds, which synchronous handlers need not do.
-        may_start_work = service._freezes_in_drain and (
-            state.has_finished_event_work or has_async_handler(service)
-        )
-        if not (may_start_work or has_young_event_work(state)):
-            return
-        has_hook = service._freezes_in_drain and (
-            getattr(service.handle_freeze, "__func__", None) is not Service.handle_freeze
-        )
-        # A running handler may wait for a timer, or for input, in which case the hook ends it.
-        self._scheduler.withhold_events(includes_timers=False)
-        await wait_for_event_work(state, time.monotonic(), FREEZE_HOOK_DELAY_S if has_hook else inf)
-        self._scheduler.withhold_events()
-        earlier_holds = set(state.holds)
-        if has_hook and has_young_event_work(state):
-            self._scheduler.withhold_notifications()
-            with Hold(state, "handle_freeze").acquire():  # A checkpoint may overlap the drain.
-                await self._call_freeze_hook()
-        hook_holds = {hold for hold in state.holds.keys() - earlier_holds if not hold.is_event_work}
-        await wait_for_event_work(state)
-        # They would block a replica's checkpoint, and so the pause that is meant to end them.
-        await end_background_holds(state, hook_holds)
+    async def _drain_service(self) -> None:
+        state = self._state
+        self._blockers.check_movable()
+        await self._hooks.call_drain_hook()
+        self._raise_if_aborted()
+        self._blockers.check_movable()
+        forced_deadline = time.monotonic() + state.timeouts.blocking_age_s
+        while not self._service.is_drained():
+            if state.is_move_forced and time.monotonic() >= forced_deadline:
+                break
+            await asyncio.sleep(POLL_INTERVAL_S)
+        await wait_for_current_holds(state)
+        self._blockers.check_movable()
 
     async def _mark_all_parts_dirty(self) -> None:
         dirty_parts = self._start_tracking()
@@ -231,28 +200,12 @@ class Source:
         state = self._state
         pause_time = time.monotonic()
         state.set_input_withheld(True)
-        await self._call_freeze_hook()
+        await self._hooks.call_freeze_hook()
         await self._end_holds(pause_time)
         if state.subscriptions:
             await state.subscriptions.cut_input()
             await self._end_holds(pause_time + CLEANUP_WAIT_S)
         self._blockers.check_movable()
-
-    async def _call_freeze_hook(self) -> None:
-        if not self._has_called_freeze:
-            self._has_called_freeze = True
-            deadline = time.monotonic() + self._state.freeze_timeout_s + FREEZE_HOOK_GRACE_S
-            # An adapter's hook only waits, so an abort cancels it at once.
-            hook = (
-                (self._task, deadline) if self._task and self._service._freezes_in_drain else None
-            )
-            self._running_hook = hook
-            try:
-                await resolve_result(self._service.handle_freeze(), "handle_freeze")
-            finally:
-                if self._running_hook is hook:
-                    self._running_hook = None
-            self._raise_if_aborted()
 
     async def _end_holds(self, start_time: float) -> None:
         self._raise_if_aborted()
@@ -262,7 +215,7 @@ class Source:
             await wait_until_idle(self._state)
         self._raise_if_aborted()
 
-    async def _take_snapshot(self) -> bytes:
+    async def _take_snapshot(self, request_id: int) -> bytes:
         state = self._state
         state.freeze_service()
         for _ in range(MAX_SNAPSHOT_ATTEMPTS):
@@ -270,7 +223,7 @@ class Source:
             await self._copy_parts(float("inf"), float("inf"))
             snapshot = await self._serialize_state(self._service.snapshot)
             if state.inactive_operation_count == operation_count:
-                return self._encode_snapshot(encode_payload(snapshot))
+                return encode_frame(Reply.SNAPSHOT, request_id, self._append_events(snapshot))
             # A task ran during an await. This snapshot may lack its change, but the next has it.
             state.flush_deferred_commands()
         raise RuntimeError(
@@ -278,9 +231,9 @@ class Source:
             "snapshots; use context.call in background tasks"
         )
 
-    def _encode_snapshot(self, snapshot: bytes) -> bytes:
-        events = self._scheduler.export_events()
-        return encode_frame(Reply.SNAPSHOT, 0, snapshot + events + encode_ids([len(events)]))
+    def _append_events(self, snapshot: Payload) -> bytes:
+        payload, events = encode_payload(snapshot), self._scheduler.export_events()
+        return payload + events + encode_ids([len(events)])
 
     async def _serialize_state(self, method: Callable[[], object]) -> Any:
         self._state.rejects_commands = True
@@ -296,14 +249,16 @@ class Source:
 class ReplicaSource(Source):
     """Runs the checkpoints for a replica, which may overlap the steps of a move."""
 
-    _failure_id = 1
-
     async def _mark_all_parts_dirty(self) -> None:
         # The first checkpoint would stall every client until this work has ended.
-        latest_time = time.monotonic() - SLOW_HOLD_AGE_S
+        latest_time = time.monotonic() - self._state.timeouts.replica_age_s
         while any(start_time <= latest_time for start_time in self._state.holds.values()):
             await asyncio.sleep(SLOW_HOLD_POLL_INTERVAL_S)
         await super()._mark_all_parts_dirty()
+
+    async def _finish_work(self) -> None:
+        self._hooks.check_checkpoint_possible()
+        await wait_until_idle(self._state)
 
     def _start_tracking(self) -> OrderedDict[int, None]:
         self._state.replica_dirty_parts = OrderedDict()
@@ -314,7 +269,7 @@ class ReplicaSource(Source):
 
     def _end_tracking(self) -> None:
         self._state.replica_dirty_parts = None
-        if Event.CHECKPOINT in self._steps:  # Otherwise only a move can have frozen the service.
+        if self._has_step(Event.CHECKPOINT):  # Otherwise only a move can have frozen the service.
             self._resume_service()
 
 
@@ -324,7 +279,7 @@ class Target:
     def __init__(self, service: Service, state: InstanceState) -> None:
         self._service = service
         self._state = state
-        self._failure: bytes | None = None
+        self._failure: Failure | None = None
         # `inactive_operation_count` when the first part or the snapshot arrived.
         self._initial_operation_count: int | None = None
 
@@ -333,17 +288,21 @@ class Target:
             return self._run_step(partial(self._restore_subscriptions, part))
         return self._run_step(partial(self._service.restore_part, key, part))
 
-    async def confirm_parts(self) -> None:
+    async def confirm_parts(self, request_id: int) -> None:
         """The tasks that the parts have started must not run into the pause."""
         await run_queued_callbacks()
-        self._state.write_frame(self._failure or encode_frame(Reply.SYNCED, 0))
+        self._send_answer(Reply.SYNCED, request_id)
 
-    async def restore_service(self, snapshot: bytes) -> None:
+    async def restore_service(self, request_id: int, snapshot: bytes) -> None:
         self._state.discard_deferred_commands()
         if step := self._run_step(partial(self._service.restore, snapshot)):
             await step
         self._run_step(self._check_state_unchanged)
-        self._state.write_frame(self._failure or encode_frame(Reply.RESTORED, 0))
+        self._send_answer(Reply.RESTORED, request_id)
+
+    def _send_answer(self, reply: Reply, request_id: int) -> None:
+        failure = encode_failure(self._failure, request_id)
+        self._state.write_frame(failure or encode_frame(reply, request_id))
 
     async def _restore_subscriptions(self, part: bytes) -> None:
         if not self._state.subscriptions:
@@ -374,10 +333,14 @@ class Target:
             self._failure = report_failure(error)
 
 
-def report_failure(error: BaseException, frame_id: int = 0) -> bytes:
-    """Log `error`, and return its `Failed` or `Refused` frame."""
+def report_failure(error: BaseException) -> Failure:
+    """Log `error`, and return its answer."""
     if isinstance(error, MoveRefusedError):
         logger.warning("the move is refused: %s", error)
-        return encode_frame(Reply.REFUSED, frame_id, f"{error!s:.1000}".encode(errors="replace"))
+        return Reply.REFUSED, f"{error!s:.1000}".encode(errors="replace")
     logger.error("the service failed in a handover", exc_info=error)
-    return encode_frame(Reply.FAILED, frame_id, f"{error!r:.1000}".encode(errors="replace"))
+    return Reply.FAILED, f"{error!r:.1000}".encode(errors="replace")
+
+
+def encode_failure(failure: Failure | None, request_id: int) -> bytes | None:
+    return failure and encode_frame(failure[0], request_id, failure[1])

@@ -15,7 +15,6 @@ from ._encoding import encode_frame, encode_ids
 from ._frames import (
     ANSWERS_REQUESTS_FLAG,
     ANSWERS_UPGRADES_FLAG,
-    CHECKPOINTS_DURING_MOVES_FLAG,
     CHECKPOINTS_FLAG,
     GETS_PINGS_FLAG,
     HEADER,
@@ -53,7 +52,6 @@ async def serve(create_service: ServiceFactory) -> None:
 def encode_hello(service: Service, state: InstanceState) -> bytes:
     # A failover has no source that could cut a subscription.
     flags = CHECKPOINTS_FLAG if service.supports_replicas and not state.subscriptions else 0
-    flags |= CHECKPOINTS_DURING_MOVES_FLAG if flags else 0
     for name, flag in HANDLER_FLAGS.items():
         method = getattr(service, name, None)
         if getattr(method, "__func__", method) not in (None, getattr(Service, name)):

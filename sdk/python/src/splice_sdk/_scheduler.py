@@ -74,6 +74,8 @@ class Scheduler:
         # By connection: a close that waits for the handlers of its streams, and its task.
         self._delayed_closes: dict[int, tuple[bytes, asyncio.Task[None]]] = {}
         self._withheld_events: set[Event] = set()
+        # The queues with no running handler, whose events wait for `resume_queues`.
+        self.suspended_queue_count = 0
         self._resumed = asyncio.Event()
         self._resumed.set()
 
@@ -269,7 +271,9 @@ class Scheduler:
             queue.is_interrupted = False
             while queue.events and not self._resumed.is_set():
                 hold.release()
+                self.suspended_queue_count += 1
                 await self._resumed.wait()
+                self.suspended_queue_count -= 1
             if not queue.events:
                 break
             hold.renew()

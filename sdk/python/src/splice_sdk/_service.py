@@ -2,7 +2,6 @@
 
 # ruff: noqa: B027 (an empty handler is an optional one)
 
-import inspect
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterable, Awaitable, Iterable
 
@@ -21,8 +20,6 @@ from ._types import (
     StreamStatus,
 )
 
-LIFECYCLE_HOOKS = {f"handle_{it}" for it in ("activate", "drain", "freeze", "abort", "stop")}
-
 
 class Service(ABC):
     """Every method may be `async`. The handlers of one stream, connection or timer run one at a
@@ -35,8 +32,8 @@ class Service(ABC):
 
     # Whether `snapshot` may run at any time between two handlers, without the move hooks.
     supports_replicas = True
-    # Whether a forced move always withholds events, and may then call `handle_freeze`.
-    _freezes_in_drain = True
+    # Whether the move hooks only wait for holds, and `handle_freeze` is valid only in the pause.
+    _is_adapter = False
 
     def __init__(self, context: Context) -> None:
         self.context = context
@@ -76,13 +73,24 @@ class Service(ABC):
         return None
 
     def handle_drain(self) -> Completion:
-        """A move's pause is next. Clients are still served, so start no long work from now on."""
+        """A move's pause is next. Clients are still served, so start no long work from now on.
+
+        A replica's checkpoint, and with it all output, waits for this hook. To wait for clients
+        or for long work, use `is_drained`.
+        """
+
+    def is_drained(self) -> bool:
+        """Return whether the pause may begin. It is polled after `handle_drain`, for up to 20 s.
+
+        It must not be `async`. A forced move polls it for 5 s, and then goes on.
+        """
+        return True
 
     def handle_freeze(self) -> Completion:
         """A move's pause has begun. No client event follows, so end the work that waits for one."""
 
     def handle_abort(self) -> Completion:
-        """The move was aborted, before or after `handle_freeze`. The service is active."""
+        """The move was aborted, and its other hooks have ended. The service is active."""
 
     def handle_stop(self, reason: StopReason) -> Completion:
         """The last call."""
@@ -149,9 +157,3 @@ class Service(ABC):
 
     def handle_timer(self, key: int) -> Completion:
         """A timer of `Context.set_timer` expired."""
-
-
-def has_async_handler(service: Service) -> bool:
-    """Return whether a handler of a client's or timer's event is declared `async`."""
-    names = {name for name in vars(Service) if name.startswith("handle_")} - LIFECYCLE_HOOKS
-    return any(inspect.iscoroutinefunction(getattr(service, name)) for name in names)

@@ -9,6 +9,8 @@ from threading import get_ident
 from time import monotonic
 from typing import TYPE_CHECKING
 
+from ._frames import Timeouts
+
 if TYPE_CHECKING:
     from ._request_handler import RequestHandler
     from ._subscriptions import Subscriptions
@@ -53,10 +55,8 @@ class InstanceState:
         self.is_move_forced = False
         # Set during the synchronous call of a client's or timer's handler.
         self.is_in_handler = False
-        # Whether the work of an event has ever ended after its handler's synchronous call.
-        self.has_finished_event_work = False
-        # Known from the first `Drain`.
-        self.freeze_timeout_s = 0.0
+        # The sidecar sets them in `Version`.
+        self.timeouts = Timeouts()
         # From the start of a pause until its end, what reads input on its own must wait.
         self.withholds_input = False
         self.subscriptions: Subscriptions | None = None
@@ -175,7 +175,6 @@ class Hold:
         state = self._state
         state.check_thread()
         state.holds.pop(self, None)
-        state.has_finished_event_work |= self.is_event_work and not state.is_in_handler
         if (waiter := state.idle_waiter) and not state.holds and not waiter.done():
             waiter.set_result(None)
 

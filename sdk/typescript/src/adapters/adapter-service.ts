@@ -404,9 +404,10 @@ export abstract class AdapterService<Connections> implements Service {
     if (!this.#requests.handleClose(stream)) this.handleClose(stream, { ...reason, code: 1006 });
   }
 
-  /** The library's default would overtake the text that `output` holds. */
-  handleFinish(stream: number): void {
-    this.output.flushText().finish(stream);
+  /** The frameworks and their listeners answer a message a few ticks after its arrival. */
+  async handleFinish(stream: number): Promise<void> {
+    await setImmediate();
+    this.finishStream(stream);
   }
 
   handleWritable(stream: number): void {
@@ -417,6 +418,10 @@ export abstract class AdapterService<Connections> implements Service {
 
   handleTimer(key: number): void {
     this.#timers.handleTimer(key, this.work);
+  }
+
+  protected finishStream(stream: number): void {
+    this.output.flushText().finish(stream);
   }
 
   protected dispatchRequest(type: RequestEvent[0], connection: HttpConnection): void {

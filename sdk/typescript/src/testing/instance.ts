@@ -2,16 +2,10 @@
 
 import { setImmediate } from "node:timers/promises";
 
-import { FrameReader, FrameWriter } from "../codec.js";
+import { FrameReader, FrameWriter, readUint64 } from "../codec.js";
 import { Context } from "../context.js";
 import { Dispatcher } from "../dispatcher.js";
-import {
-  ANSWERS_CHECKPOINTS_FLAG,
-  ANSWERS_UPGRADES_FLAG,
-  Command,
-  Event,
-  Reply,
-} from "../frames.js";
+import { ANSWERS_UPGRADES_FLAG, CHECKPOINTS_FLAG, Command, Event, Reply } from "../frames.js";
 import type { Awaitable, Service, StopReason } from "../service.js";
 import { InstanceState } from "../state.js";
 import { Program } from "./program.js";
@@ -83,7 +77,7 @@ export class Instance {
     );
     const flags = (await this.#takeReply("Hello")).payload.readUInt32LE(8);
     this.answersUpgrades = (flags & ANSWERS_UPGRADES_FLAG) !== 0;
-    this.refusesReplicas = (flags & ANSWERS_CHECKPOINTS_FLAG) === 0;
+    this.refusesReplicas = (flags & CHECKPOINTS_FLAG) === 0;
   }
 
   #handleFrame(frame: Frame): undefined {
@@ -151,13 +145,13 @@ export class Instance {
   async copyParts(type = Event.Prepare, id = 0): Promise<Parts> {
     const parts: Parts = new Map();
     await this.sendEvent(type, id);
-    while ((await this.requestAnswer(Event.Copy, parts)).id > 0);
+    while (readUint64((await this.requestAnswer(Event.Copy, parts)).payload, 0) > 0);
     return parts;
   }
 
   /** Sends a step of a move, applies the parts before its answer to `parts`, and returns the answer. */
-  async requestAnswer(type: Event, parts: Parts, payload?: Buffer, id = 0): Promise<Frame> {
-    await this.sendEvent(type, id, payload);
+  async requestAnswer(type: Event, parts: Parts, payload?: Buffer): Promise<Frame> {
+    await this.sendEvent(type, 0, payload);
     for (;;) {
       const reply = await this.#takeReply(`the answer to ${Event[type]}`);
       if (reply.type === Reply.Failed || reply.type === Reply.Refused)

@@ -72,7 +72,8 @@ export class Mover {
     try {
       // A part that an unfinished handler has marked too early is copied before its change.
       await source.requestAnswer(Event.Copy, parts);
-      if (!failsOver) await source.requestAnswer(Event.Drain, parts);
+      for (const step of failsOver ? [] : [Event.Drain, Event.Quiesce])
+        await source.requestAnswer(step, parts);
       const { payload } = await source.requestAnswer(
         failsOver ? Event.Checkpoint : Event.Freeze,
         parts,

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import Any
 
 from .._awaiting import resolve_result
-from .._blockers import DRAIN_TIMEOUT_S, POLL_INTERVAL_S, list_holds, wait_for_current_holds
+from .._blockers import POLL_INTERVAL_S, list_holds, wait_for_current_holds
 from .._encoding import encode_payload
 from .._owner import OWNER
 from .._service import Service
@@ -53,7 +53,7 @@ SHUTDOWN_DELAY_S = 0.1
 class AsgiService(Service):
     supports_replicas = False
     # Its `handle_freeze` checks the endpoints, which must not run any more afterwards.
-    _freezes_in_drain = False
+    _is_adapter = True
 
     def __init__(
         self, host: Host, settings: Settings, state: object, hooks: Hooks, restarts_ahead: bool
@@ -188,7 +188,8 @@ class AsgiService(Service):
         await self._host.tasks.wait_for_callbacks()
         await wait_for_current_holds(instance)
         slow_holds = set(list_holds(instance, SLOW_WORK_AGE_S))
-        if instance.is_move_forced or slow_holds - set(list_holds(instance, DRAIN_TIMEOUT_S)):
+        old_holds = set(list_holds(instance, instance.timeouts.blocking_age_s))
+        if instance.is_move_forced or slow_holds - old_holds:
             instance.withholds_input = True
             await wait_for_current_holds(instance)
         if self._host.tasks.start_deferring_calls():

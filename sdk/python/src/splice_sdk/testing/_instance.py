@@ -70,7 +70,7 @@ class Instance(ABC):
         """Start a move, or with `Track` a replica, and return every part."""
         parts: dict[int, bytes] = {}
         await self.send_event(event, frame_id)
-        while (await self.request_answer(Event.COPY, parts)).id > 0:
+        while read_uint64((await self.request_answer(Event.COPY, parts)).payload) > 0:
             pass
         return parts
 

@@ -51,6 +51,7 @@ class Mover:
             await source.kill_service()
         else:
             await source.request_answer(Event.DRAIN, parts)
+            await source.request_answer(Event.QUIESCE, parts)
             if SUBSCRIPTIONS_PART_KEY in parts:
                 raise MoveError("the test kit cannot move a subscription")
             snapshot = (await source.request_answer(Event.FREEZE, parts)).payload

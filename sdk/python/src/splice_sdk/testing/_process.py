@@ -35,7 +35,7 @@ class ProcessInstance(Instance):
         self._reader_task = asyncio.create_task(self._read_frames(reader))
         hello = await self._replies.get()
         self.supports_replicas = bool(read_uint64(hello.payload, 8) & CHECKPOINTS_FLAG)
-        await self.send_event(Event.VERSION, PROTOCOL_VERSION)
+        await self.send_event(Event.VERSION, PROTOCOL_VERSION, "{}")
 
     async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None:
         self._writer.write(encode_frame(event, frame_id, payload))

@@ -86,10 +86,10 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     this.#entries.get(stream)?.socket._handlePong(data);
   }
 
-  override handleFinish(stream: number): void {
+  protected override finishStream(stream: number): void {
     const socket = this.#entries.get(stream)?.socket;
-    if (socket) socket._callAfterOutput(() => super.handleFinish(stream));
-    else super.handleFinish(stream);
+    if (socket) socket._callAfterOutput(() => super.finishStream(stream));
+    else super.finishStream(stream);
   }
 
   handleClose(stream: number, reason: CloseReason): void {

@@ -171,7 +171,7 @@ export class MovableWebSocket extends BaseWebSocket {
       if (this._readyState === WebSocket.CLOSED) return;
       const context = this._markDirty();
       context.finishWebSocket(this._connection.stream, status.code, text);
-      if (!context.state.canFinishWithStatus) return;
+      if (!context.state.awaitsCloseFrames) return;
       const { closeTimeout = DEFAULT_CLOSE_TIMEOUT_MS } = this._options;
       const endStream = () => context.state.phase !== "stopped" && this.#endStream();
       this.#closeTimer = setTimeout(endStream, closeTimeout).unref();
@@ -277,7 +277,7 @@ export class MovableWebSocket extends BaseWebSocket {
 
   _handleClose(closeReason: CloseReason): void {
     const { name } = closeReason;
-    // The sidecar of release 0.3.0 reads no Close frame after its own, and reports no status.
+    // A handshake that was abandoned, or that the test kit has skipped, has no status.
     const isAnswer = name === "finished" && (closeReason.code || 1006) === 1006;
     const { code, reason } = (isAnswer && this._sentClose) || closeReason;
     if (this._readyState === WebSocket.CLOSED) return;

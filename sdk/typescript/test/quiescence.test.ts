@@ -4,26 +4,36 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Event } from "../src/frames.js";
+import { Command, Event } from "../src/frames.js";
 import { decodeFrames } from "../src/testing/instance.js";
 import { ServiceDriver, waitUntil } from "./adapter-instances.js";
 
 const STATELESS_SERVICE = { snapshot: () => "", restore() {} };
 
-test("a forced drain withholds no input of a service with only synchronous handlers", async () => {
-  const driver = await ServiceDriver.start((context) => ({
-    ...STATELESS_SERVICE,
-    handleMessage: (stream, message) => context.send(stream, message),
-  }));
-  await driver.sendMessage(1, "early");
-  await driver.holder.copyParts(Event.Prepare, 1);
-  await driver.holder.requestAnswer(Event.Drain, new Map());
-  await driver.sendMessage(1, "late");
-  await driver.holder.requestAnswer(Event.Freeze, new Map());
-  assert.deepEqual(driver.listOutput(1), ["early", "late"]);
-});
+for (const needsInput of [false, true]) {
+  test(`a forced Quiesce gives up only a handler that needs input, ${needsInput}`, async () => {
+    let endTurn = (_?: unknown) => {};
+    const driver = await ServiceDriver.start(() => ({
+      ...STATELESS_SERVICE,
+      handleMessage() {
+        endTurn();
+        return needsInput ? new Promise((resolve) => (endTurn = resolve)) : sleep(1500);
+      },
+    }));
+    await driver.setTimeouts({ blocking_age_ms: 3_600_000 });
+    await driver.sendMessage(1);
+    await driver.holder.copyParts(Event.Prepare, 1);
+    const quiesced = driver.holder.requestAnswer(Event.Quiesce, new Map());
+    await sleep(50);
+    await driver.sendMessage(2);
+    await quiesced;
+    await driver.holder.requestAnswer(Event.Freeze, new Map());
+    const interruptCounts = [1, 2].map((it) => driver.listOutput(it, [Command.Interrupt]).length);
+    assert.deepEqual(interruptCounts, [0, Number(needsInput)]);
+  });
+}
 
-test("a forced drain withholds input although no handler is running", async () => {
+test("a forced Quiesce withholds input although no handler is running", async () => {
   const driver = await ServiceDriver.start((context) => ({
     ...STATELESS_SERVICE,
     handleMessage: async (stream, message) => context.send(stream, message),
@@ -31,25 +41,25 @@ test("a forced drain withholds input although no handler is running", async () =
   await driver.sendMessage(2, "early");
   await driver.holder.waitUntilIdle();
   await driver.holder.copyParts(Event.Prepare, 1);
-  await driver.holder.requestAnswer(Event.Drain, new Map());
+  await driver.holder.requestAnswer(Event.Quiesce, new Map());
   await driver.sendMessage(1, "late");
   assert.match(`${(await driver.holder.requestAnswer(Event.Freeze, new Map())).payload}`, /late/);
   assert.deepEqual(driver.listOutput(1), []);
 });
 
-test("a forced drain withholds the input of an async handler that has never run", async () => {
+test("a forced Quiesce withholds the input of an async handler that has never run", async () => {
   const driver = await ServiceDriver.start(() => ({
     ...STATELESS_SERVICE,
     async handleMessage() {},
   }));
   await driver.holder.copyParts(Event.Prepare, 1);
-  await driver.holder.requestAnswer(Event.Drain, new Map());
+  await driver.holder.requestAnswer(Event.Quiesce, new Map());
   await driver.sendMessage(1, "late");
   assert.match(`${(await driver.holder.requestAnswer(Event.Freeze, new Map())).payload}`, /late/);
 });
 
 for (const hook of ["handleFreeze", "handleTimer"]) {
-  test(`${hook} ends a handler's wait in a forced drain`, async () => {
+  test(`${hook} ends a handler's wait in a forced Quiesce`, async () => {
     const waiters = new Map<number, (value?: unknown) => void>();
     let callCount = 0;
     const driver = await ServiceDriver.start((context) => ({
@@ -65,14 +75,13 @@ for (const hook of ["handleFreeze", "handleTimer"]) {
     }));
     const { holder } = driver;
     await driver.sendMessage(1, "early");
-    await holder.copyParts(Event.Prepare, 1);
-    const drained = holder.requestAnswer(Event.Drain, new Map());
-    await sleep(50);
     await driver.sendMessage(2, "late");
+    await holder.copyParts(Event.Prepare, 1);
+    const quiesced = holder.requestAnswer(Event.Quiesce, new Map());
     waiters.get(1)?.();
     await sleep(100);
     await holder.sendEvent(Event.Timer, 1);
-    await drained;
+    await quiesced;
     assert.deepEqual(driver.listOutput(2), ["late"]);
     await holder.requestAnswer(Event.Freeze, new Map());
     assert.equal(callCount, 1);
@@ -91,7 +100,7 @@ test("a withheld timer does not fire after its cancellation or replacement", asy
   const { holder } = driver;
   await holder.sendEvent(Event.Timer, 4);
   await holder.copyParts(Event.Prepare, 1);
-  await holder.requestAnswer(Event.Drain, new Map());
+  await holder.requestAnswer(Event.Quiesce, new Map());
   for (const key of [1, 2, 3]) await holder.sendEvent(Event.Timer, key);
   changeTimers();
   const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
@@ -101,7 +110,7 @@ test("a withheld timer does not fire after its cancellation or replacement", asy
   );
 });
 
-test("no client event follows the handleFreeze of a forced drain", async () => {
+test("no client event follows the handleFreeze of a forced Quiesce", async () => {
   const calls: string[] = [];
   let finishHandler = (_?: unknown) => {};
   const driver = await ServiceDriver.start((context) => ({
@@ -110,7 +119,6 @@ test("no client event follows the handleFreeze of a forced drain", async () => {
       context.close(stream);
       return new Promise((resolve) => (finishHandler = resolve));
     },
-    handleDrain: () => void setTimeout(() => driver.sendMessage(1)),
     handleFreeze: () => void calls.push("freeze"),
     handleClose: () => void calls.push("close"),
     handleWritable: () => void calls.push("writable"),
@@ -118,12 +126,9 @@ test("no client event follows the handleFreeze of a forced drain", async () => {
     handleConnectionClose: () => void calls.push("connection close"),
   }));
   const { holder } = driver;
-  await driver.sendMessage(9);
-  const finishEarlyHandler = finishHandler;
+  await driver.sendMessage(1);
   await holder.copyParts(Event.Prepare, 1);
-  const drained = holder.requestAnswer(Event.Drain, new Map());
-  await waitUntil(() => finishHandler !== finishEarlyHandler);
-  finishEarlyHandler();
+  const quiesced = holder.requestAnswer(Event.Quiesce, new Map());
   await waitUntil(() => calls.length > 0);
   const events = [
     [Event.Close, 1],
@@ -134,7 +139,7 @@ test("no client event follows the handleFreeze of a forced drain", async () => {
   ];
   for (const [type, id] of events) await holder.sendEvent(type, id, Buffer.from("{}"));
   finishHandler();
-  await drained;
+  await quiesced;
   const { payload } = await holder.requestAnswer(Event.Freeze, new Map());
   assert.deepEqual(calls, ["freeze"]);
   assert.deepEqual(

@@ -1,7 +1,7 @@
-"""Cases for Ping frames, move hooks and work that blocks a move."""
+"""Cases for Ping frames, the steps before a pause, and work that blocks a move."""
 
 from async_cases import DELAY_S, ECHO_REPLY, ECHO_REQUEST, HANG_S, build_delayed_send
-from fake_sidecar import FakeSidecar, Frame, build_instruction, start_service
+from fake_sidecar import FakeSidecar, Frame, build_instruction
 from fixtures import CLOSE_REASON, activate_service, build_json_event, build_snapshot, copy_ahead
 
 
@@ -63,27 +63,31 @@ def check_endless_handler_refuses_a_move_until_it_is_forced(sidecar: FakeSidecar
     sidecar.send_frames(Frame("Resume"), Frame("Prepare", 1), Frame("Drain"))
     sidecar.expect_frames(Frame("Drained"))
     late_event = build_delayed_send(7, DELAY_S / 20)
+    sidecar.send_frames(late_event, Frame("Quiesce"))
+    sidecar.expect_frames(Frame("SendText", 7, b"delayed"), Frame("Quiesced"))
     sidecar.send_frames(late_event, Frame("Freeze"))
-    frames = {sidecar.read_frame(), sidecar.read_frame()}
-    delayed_reply = Frame("SendText", 7, b"delayed")
-    if delayed_reply in frames:
-        assert frames == {Frame("Interrupt", 5), delayed_reply}, frames
-        sidecar.expect_frames(build_snapshot())
-        sidecar.send_frames(Frame("Resume"))
-    else:
-        # A library may withhold input after a forced drain. The event then moves, or runs now.
-        assert frames == {Frame("Interrupt", 5), build_snapshot(b"", [late_event])}, frames
-        with start_service(sidecar.command) as target:
-            # The sidecar splits that snapshot into the state and the events.
-            target.send_frames(Frame("Restore", 0, b""))
-            target.expect_frames(Frame("Restored"))
-            activate_service(target)
-            target.send_frames(late_event)
-            target.expect_frames(delayed_reply)
-            target.expect_silence()
-        sidecar.send_frames(Frame("Resume"))
-        sidecar.expect_frames(delayed_reply)
+    sidecar.expect_frames(Frame("Interrupt", 5), build_snapshot(b"", [late_event]))
+    sidecar.send_frames(Frame("Resume"))
+    sidecar.expect_frames(Frame("SendText", 7, b"delayed"))
     sidecar.send_frames(build_json_event("Close", 5, CLOSE_REASON))
     sidecar.expect_report("close", 5, CLOSE_REASON)
     while sidecar.move_blocker:
         assert sidecar.read_any_frame().type == "SetMoveBlocker"
+
+
+def check_drain_waits_until_the_service_is_drained(sidecar: FakeSidecar) -> None:
+    activate_service(sidecar)
+    copy_ahead(sidecar, {})
+    sidecar.send_frames(build_instruction("set_state", "undrained"), Frame("Drain"), ECHO_REQUEST)
+    sidecar.expect_frames(ECHO_REPLY)
+    sidecar.expect_silence()
+    sidecar.send_frames(build_instruction("set_state", ""))
+    sidecar.expect_frames(Frame("Drained"))
+
+
+def check_forced_move_serves_clients_until_quiesce(sidecar: FakeSidecar) -> None:
+    activate_service(sidecar)
+    sidecar.send_frames(build_delayed_send(5, 0.01), Frame("Prepare", 1), Frame("Drain"))
+    sidecar.expect_frames(Frame("SendText", 5, b"delayed"), Frame("Drained"))
+    sidecar.send_frames(ECHO_REQUEST)
+    sidecar.expect_frames(ECHO_REPLY)
