@@ -8,7 +8,7 @@ use splice_api::{
     Host, HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, ShutdownQuery,
     ShutdownStatus, TicketKeys,
 };
-use splice_map::{Command, FormatVersion, RecoveryStep};
+use splice_map::{Command, RecoveryStep};
 use splice_proto::id::ServiceId;
 use tokio::time::sleep;
 
@@ -75,10 +75,6 @@ pub(super) async fn check_no_clients(call: &Call<ForceQuery>, name: &str) -> Res
 /// Asks the instances whether the silent `gateway` is only cut off from control, and fails if so.
 async fn check_no_links(call: &Call<ForceQuery>, gateway: Gateway) -> Result<(), ApiError> {
     let Gateway { name, group, incarnation, .. } = gateway;
-    // A leader of release 0.2.0 lacks the request.
-    if call.consensus.read_map().await?.format_version() < FormatVersion::V3 {
-        return Ok(());
-    }
     let started_at = Instant::now();
     call.propose_command::<Committed>(RecoveryStep::QueryLinks { group }.into(), None).await?;
     sleep(LINK_ANSWER_TIMEOUT).await;

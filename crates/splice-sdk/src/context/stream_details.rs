@@ -1,4 +1,4 @@
-//! What a move transfers about its streams beyond the `Streams` record of release 0.3.0.
+//! What a move transfers about its streams beyond the `Streams` record.
 //!
 //! Incomplete messages and requests can be large and only grow, so their start is copied ahead.
 

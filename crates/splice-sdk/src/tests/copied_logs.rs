@@ -16,7 +16,7 @@ use crate::{
     testing::harness::apply_checkpoint,
     transfer::{
         Channel,
-        record::{ACCEPTS_LOGS, Kind, Record, RecordReader},
+        record::{Kind, REQUIRED_FEATURES, Record, RecordReader},
         source::Source,
     },
     websocket::{
@@ -60,7 +60,7 @@ impl Socket for RecordingSocket {
 }
 
 /// Returns the bytes of the `Logs` records and of `Tunnels`, if each `Synced` has `synced_key`.
-fn measure_transfer(synced_key: u64) -> (usize, usize) {
+fn measure_transfer(synced_key: u64) -> crate::transfer::Result<(usize, usize)> {
     let mut harness = Harness::new(Options::default());
     harness.connect_client(Protocol::Quic);
     let Harness { service, context, route, link, .. } = &mut harness;
@@ -82,21 +82,26 @@ fn measure_transfer(synced_key: u64) -> (usize, usize) {
         while let Some(record) = reader.read_record(&mut input).unwrap() {
             let answer = Record { kind: Kind::Synced, key: synced_key, payload: &[] };
             match record.kind {
-                Kind::Sync => source.handle_record(answer, context).unwrap(),
+                Kind::Sync => source.handle_record(answer, context)?,
                 Kind::Logs => log_bytes += record.payload.len(),
                 _ => {}
             }
         }
     }
-    (log_bytes, context.freeze_holder(epoch).unwrap().len())
+    Ok((log_bytes, context.freeze_holder(epoch)?.len()))
 }
 
 #[test]
-fn long_log_is_copied_ahead_only_to_a_target_that_accepts_it() {
-    let (log_bytes, checkpoint_bytes) = measure_transfer(ACCEPTS_LOGS);
+fn long_log_is_copied_ahead() {
+    let (log_bytes, checkpoint_bytes) = measure_transfer(REQUIRED_FEATURES).unwrap();
     assert!(log_bytes + checkpoint_bytes > LOG_BYTES && checkpoint_bytes < LOG_BYTES / 32);
-    let (log_bytes, checkpoint_bytes) = measure_transfer(0);
-    assert!(log_bytes == 0 && checkpoint_bytes > LOG_BYTES);
+}
+
+#[test]
+fn target_older_than_release_0_4_0_is_refused_before_the_pause() {
+    for synced_key in [0, 1] {
+        assert!(measure_transfer(synced_key).unwrap_err().to_string().contains("needs 0.4.0"));
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A move from an instance of release 0.2.0, behind a gateway of that release.
+//! A move from an instance of release 0.2.0, behind a gateway of that release. Release 0.4.0 has the same layouts.
 //!
 //! | SDK id | tunnel id | state at the freeze |
 //! |---|---|---|

@@ -31,6 +31,8 @@ pub(crate) enum TransferError {
     Checkpoint(#[from] CheckpointError),
     #[error("the instance is not prepared for the move to epoch {0}")]
     NotPrepared(Epoch),
+    #[error("the target's SDK or sidecar is of release 0.3.0 or older; it needs 0.4.0 or later")]
+    OutdatedTarget,
     #[error("the service's snapshot failed: {0}")]
     Snapshot(Error),
     #[error("{0}")]
