@@ -5,23 +5,24 @@
 //! name itself. Until the first of them, every byte passes unchanged.
 
 use std::{
-    io::{self, ErrorKind, IoSlice},
+    io::{self, IoSlice},
     mem,
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
+use splice_http::{
+    hpack::{DEFAULT_TABLE_SIZE, Decoder, Field, encode_size_update},
+    http2::{
+        CONTINUATION, DATA, END_HEADERS, END_STREAM, FRAME_HEADER_LEN, FrameHeader, HEADERS,
+        HeaderBlock, MAX_PAYLOAD_LEN, PREFACE, PUSH_PROMISE, RST_STREAM, SETTINGS, WINDOW_UPDATE,
+        append_frame, create_error, parse_header,
+    },
+};
 use splice_proto::id::ServiceId;
 
-use super::hpack::{
-    DEFAULT_TABLE_SIZE, Decoder, Field, MAX_BLOCK_LEN, encode_literals, encode_size_update,
-};
 use crate::{Destination, Directory, relay::ClientSocket};
 
-pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const FRAME_HEADER_LEN: usize = 9;
-/// Every peer accepts a frame with this much payload.
-const MAX_PAYLOAD_LEN: usize = 16 << 10;
 /// Parsing pauses while this much input waits for the service, because literals expand a block.
 const MAX_ACCEPTED_LEN: usize = 32 << 10;
 /// A connection fails at a further misdirected request.
@@ -29,19 +30,6 @@ const MAX_REFUSED_COUNT: usize = 1024;
 /// `:status: 421`, which leaves the client's dynamic table unchanged.
 pub(super) const MISDIRECTED_BLOCK: &[u8] = b"\x08\x03421";
 
-pub(super) const DATA: u8 = 0;
-pub(super) const HEADERS: u8 = 1;
-pub(super) const RST_STREAM: u8 = 3;
-pub(super) const SETTINGS: u8 = 4;
-pub(super) const PUSH_PROMISE: u8 = 5;
-pub(super) const WINDOW_UPDATE: u8 = 8;
-pub(super) const CONTINUATION: u8 = 9;
-
-pub(super) const END_STREAM: u8 = 0x01;
-pub(super) const END_HEADERS: u8 = 0x04;
-const PADDED: u8 = 0x08;
-const PRIORITY: u8 = 0x20;
-const PRIORITY_LEN: usize = 5;
 const HEADER_TABLE_SIZE_SETTING: [u8; 2] = [0, 1];
 
 pub(crate) struct Http2Filter {
@@ -85,13 +73,6 @@ struct OutputPosition {
     /// False before the service's first frame, and inside a header block.
     allows_other_frame: bool,
     is_finished: bool,
-}
-
-struct FrameHeader {
-    payload_len: usize,
-    kind: u8,
-    flags: u8,
-    stream_id: u32,
 }
 
 impl Http2Filter {
@@ -217,29 +198,23 @@ impl Http2Filter {
         destination: &Destination,
         accepted: &mut Vec<u8>,
     ) -> io::Result<Option<usize>> {
-        let Some(frames) = self.state.find_block(input, first.stream_id)? else { return Ok(None) };
-        let (priority, fields) = (self.state.decode_frames(frames))
-            .ok_or_else(|| create_error("an HTTP/2 header block is malformed or too large"))?;
+        let Http2State { scanned_len, decoder, .. } = &mut self.state;
+        let Some(block) = HeaderBlock::decode(input, &first, scanned_len, decoder)? else {
+            return Ok(None);
+        };
         let (id, is_ended) = (first.stream_id, first.flags & END_STREAM != 0);
         if id > self.state.last_stream_id {
             self.state.last_stream_id = id;
-            if self.is_misdirected(&fields, destination) {
+            if self.is_misdirected(&block.fields, destination) {
                 self.state.refuse_stream(id, is_ended)?;
             }
         }
         if self.is_transparent() {
-            accepted.extend(frames);
+            accepted.extend(block.frames);
         } else if self.state.refused_streams.binary_search(&id).is_err() {
-            let payload = [priority, &encode_literals(&fields)].concat();
-            let (mut kind, mut flags) = (HEADERS, first.flags & (END_STREAM | PRIORITY));
-            let mut chunks = payload.chunks(MAX_PAYLOAD_LEN);
-            while let Some(chunk) = chunks.next() {
-                let end_flag = if chunks.len() == 0 { END_HEADERS } else { 0 };
-                append_frame(accepted, kind, flags | end_flag, id, chunk);
-                (kind, flags) = (CONTINUATION, 0);
-            }
+            block.append_as_literals(&first, accepted);
         }
-        Ok(Some(frames.len()))
+        Ok(Some(block.frames.len()))
     }
 
     fn is_misdirected(&self, fields: &[Field], destination: &Destination) -> bool {
@@ -254,44 +229,6 @@ impl Http2Filter {
 }
 
 impl Http2State {
-    /// Returns the frames of the header block at the start of `input`, if it is complete.
-    fn find_block<'a>(&mut self, input: &'a [u8], stream_id: u32) -> io::Result<Option<&'a [u8]>> {
-        while let Some(header) = input.get(self.scanned_len..).and_then(parse_header) {
-            let end = self.scanned_len + FRAME_HEADER_LEN + header.payload_len;
-            if self.scanned_len > 0 && (header.kind, header.stream_id) != (CONTINUATION, stream_id)
-            {
-                return Err(create_error("another frame interrupts an HTTP/2 header block"));
-            } else if end > MAX_BLOCK_LEN {
-                return Err(create_error("an HTTP/2 header block exceeds 256 KiB"));
-            } else if end > input.len() {
-                break;
-            } else if header.flags & END_HEADERS != 0 {
-                self.scanned_len = 0;
-                return Ok(Some(&input[..end]));
-            }
-            self.scanned_len = end;
-        }
-        Ok(None)
-    }
-
-    /// Returns the priority fields and the header fields of a complete block.
-    fn decode_frames<'a>(&mut self, mut frames: &'a [u8]) -> Option<(&'a [u8], Vec<Field>)> {
-        let (mut priority, mut block) = (&[][..], Vec::new());
-        while let Some(header) = parse_header(frames) {
-            let frame = frames.split_off(..FRAME_HEADER_LEN + header.payload_len)?;
-            let mut payload = &frame[FRAME_HEADER_LEN..];
-            if header.kind == HEADERS && header.flags & PADDED != 0 {
-                let padding_len = usize::from(*payload.split_off_first()?);
-                payload = &payload[..payload.len().checked_sub(padding_len)?];
-            }
-            if header.kind == HEADERS && header.flags & PRIORITY != 0 {
-                priority = payload.split_off(..PRIORITY_LEN)?;
-            }
-            block.extend(payload);
-        }
-        Some((priority, self.decoder.decode_block(&block)?))
-    }
-
     fn apply_settings(&mut self, payload: &[u8]) {
         for &[high, low, ref value @ ..] in payload.as_chunks::<6>().0 {
             if [high, low] == HEADER_TABLE_SIZE_SETTING {
@@ -354,27 +291,4 @@ impl OutputPosition {
             }
         }
     }
-}
-
-fn parse_header(input: &[u8]) -> Option<FrameHeader> {
-    let (&[high, middle, low, kind, flags], rest) = input.split_first_chunk()?;
-    let payload_len = u32::from_be_bytes([0, high, middle, low]) as usize;
-    let stream_id = u32::from_be_bytes(*rest.first_chunk()?) & (u32::MAX >> 1);
-    Some(FrameHeader { payload_len, kind, flags, stream_id })
-}
-
-pub(super) fn append_frame(
-    output: &mut Vec<u8>,
-    kind: u8,
-    flags: u8,
-    stream_id: u32,
-    payload: &[u8],
-) {
-    output.extend(&(payload.len() as u32).to_be_bytes()[1..]);
-    output.extend([kind, flags].into_iter().chain(stream_id.to_be_bytes()));
-    output.extend(payload);
-}
-
-pub(super) fn create_error(message: &str) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, message)
 }

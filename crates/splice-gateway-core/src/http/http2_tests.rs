@@ -4,9 +4,10 @@ use std::{
 };
 
 use proptest::prelude::*;
+use splice_http::{hpack::*, http2::*};
 use splice_proto::budget::Budget;
 
-use super::{hpack::*, http2::*, *};
+use super::{http2::*, *};
 use crate::{
     Directory,
     relay::{ClientSocket, InputEnd, TcpSocket},

@@ -6,7 +6,6 @@
 mod budget;
 mod exchange;
 mod head;
-mod hpack;
 mod http2;
 #[cfg(test)]
 mod http2_tests;

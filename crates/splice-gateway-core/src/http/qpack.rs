@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::hpack::{read_integer, read_string};
+use splice_http::hpack::{read_integer, read_string};
 
 const AUTHORITY_NAME: &[u8] = b":authority";
 const AUTHORITY_STATIC_INDEX: usize = 0;

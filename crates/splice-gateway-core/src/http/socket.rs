@@ -2,10 +2,9 @@
 
 use std::io::{self, IoSlice};
 
-use super::{
-    exchange::{Exchange, HalfClose},
-    http2::create_error,
-};
+use splice_http::http2::create_error;
+
+use super::exchange::{Exchange, HalfClose};
 use crate::relay::{ClientSocket, InputEnd, TcpSocket};
 
 /// Bounds the copy that a read of a body needs.

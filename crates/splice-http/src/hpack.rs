@@ -6,12 +6,12 @@ use std::collections::VecDeque;
 use httlib_huffman::DecoderSpeed;
 use serde::{Deserialize, Serialize};
 
-pub(super) const DEFAULT_TABLE_SIZE: usize = 4096;
+pub const DEFAULT_TABLE_SIZE: usize = 4096;
 const MAX_TABLE_SIZE: usize = 1 << 20;
 /// What a field counts besides its name and value.
 const FIELD_OVERHEAD: usize = 32;
 /// Limit on a header block, both encoded and decoded.
-pub(super) const MAX_BLOCK_LEN: usize = 256 << 10;
+pub const MAX_BLOCK_LEN: usize = 256 << 10;
 
 #[rustfmt::skip]
 const STATIC_TABLE: [(&str, &str); 61] = [
@@ -34,11 +34,11 @@ const STATIC_TABLE: [(&str, &str); 61] = [
 ];
 
 /// A name and its value.
-pub(super) type Field = (Vec<u8>, Vec<u8>);
+pub type Field = (Vec<u8>, Vec<u8>);
 
 /// Its serialized form is positional, and other versions read it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Decoder {
+pub struct Decoder {
     /// The dynamic table, newest first.
     entries: VecDeque<Field>,
     size: usize,
@@ -53,12 +53,12 @@ impl Default for Decoder {
 
 impl Decoder {
     /// Returns by how much the table exceeds the size that every client may use.
-    pub(super) fn get_excess_size(&self) -> usize {
+    pub fn get_excess_size(&self) -> usize {
         self.size.saturating_sub(DEFAULT_TABLE_SIZE)
     }
 
     /// Returns `None` if `block` is malformed, or exceeds [`MAX_BLOCK_LEN`].
-    pub(super) fn decode_block(&mut self, mut block: &[u8]) -> Option<Vec<Field>> {
+    pub fn decode_block(&mut self, mut block: &[u8]) -> Option<Vec<Field>> {
         let (mut fields, mut available_len, input) = (Vec::new(), MAX_BLOCK_LEN, &mut block);
         while let Some(&first_byte) = input.first() {
             let field = match first_byte {
@@ -110,7 +110,7 @@ impl Decoder {
 }
 
 /// Encodes `fields` as literals, which a decoder reads whatever its dynamic table contains.
-pub(super) fn encode_literals(fields: &[Field]) -> Vec<u8> {
+pub fn encode_literals(fields: &[Field]) -> Vec<u8> {
     // A table size of 0 satisfies every `SETTINGS_HEADER_TABLE_SIZE`.
     let mut block = encode_size_update(0);
     for (name, value) in fields {
@@ -124,7 +124,7 @@ pub(super) fn encode_literals(fields: &[Field]) -> Vec<u8> {
 }
 
 /// Encodes the instruction that sets the size of the dynamic table.
-pub(super) fn encode_size_update(size: usize) -> Vec<u8> {
+pub fn encode_size_update(size: usize) -> Vec<u8> {
     let mut block = Vec::new();
     append_integer(&mut block, 0x20, 5, size);
     block
@@ -146,7 +146,7 @@ fn get_field_size((name, value): &Field) -> usize {
     name.len() + value.len() + FIELD_OVERHEAD
 }
 
-pub(super) fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
+pub fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
     let mask = (1 << prefix_bits) - 1;
     let mut value = u64::from(*input.split_off_first()?) & mask;
     let (mut has_more, mut shifts) = (value == mask, (0..=28).step_by(7));
@@ -158,7 +158,7 @@ pub(super) fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize>
     value.try_into().ok()
 }
 
-pub(super) fn read_string(input: &mut &[u8], prefix_bits: u32) -> Option<Vec<u8>> {
+pub fn read_string(input: &mut &[u8], prefix_bits: u32) -> Option<Vec<u8>> {
     let (is_huffman, len) =
         (input.first()? >> prefix_bits & 1 == 1, read_integer(input, prefix_bits)?);
     let (bytes, mut text) = (input.split_off(..len)?, Vec::new());

@@ -1,0 +1,187 @@
+//! Replaces a client's own claims about its address with the real one, as a reverse proxy does.
+
+mod origin;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+
+use httparse::{EMPTY_HEADER, Status};
+pub use origin::ClientOrigin;
+use origin::is_proxy_header;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Body, LineKind,
+    hpack::{Decoder, MAX_BLOCK_LEN},
+    http2::{FRAME_HEADER_LEN, HEADERS, HeaderBlock, PREFACE, create_error, parse_header},
+    parse_request_body,
+};
+
+/// One call stops after this much output, because literals expand an HTTP/2 header block.
+const OUTPUT_STEP_LEN: usize = 32 << 10;
+
+/// Rewrites the input of one stream: an HTTP/1 request, or an HTTP/2 connection.
+///
+/// After each [`Self::push_input`], call [`Self::poll_output`] until it returns no bytes.
+#[derive(Serialize, Deserialize)]
+pub struct RequestRewriter {
+    origin: ClientOrigin,
+    position: Position,
+    unparsed: Vec<u8>,
+    /// The prefix of `unparsed` in which the current head, line or header block does not end.
+    scanned_len: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Position {
+    Head,
+    ChunkedBody(Body),
+    /// No header can follow. The gateway gives each HTTP/1 request a stream of its own.
+    End,
+    Preface,
+    /// `remaining_len` is the rest of a frame that is no part of a header block.
+    Frames {
+        decoder: Decoder,
+        remaining_len: usize,
+    },
+}
+
+impl RequestRewriter {
+    pub fn for_http1(origin: ClientOrigin) -> Self {
+        Self { origin, position: Position::Head, unparsed: Vec::new(), scanned_len: 0 }
+    }
+
+    pub fn for_http2(origin: ClientOrigin) -> Self {
+        Self { position: Position::Preface, ..Self::for_http1(origin) }
+    }
+
+    pub fn push_input(&mut self, data: &[u8]) {
+        self.unparsed.extend_from_slice(data);
+    }
+
+    /// Returns the next bytes for the server. An incomplete head is withheld.
+    pub fn poll_output(&mut self) -> io::Result<Vec<u8>> {
+        let (unparsed, mut output) = (std::mem::take(&mut self.unparsed), Vec::new());
+        let mut input = &unparsed[..];
+        while !input.is_empty()
+            && output.len() < OUTPUT_STEP_LEN
+            && let Some(len) = self.rewrite_step(input, &mut output)?
+        {
+            input = &input[len..];
+        }
+        self.unparsed = if input.len() == unparsed.len() { unparsed } else { input.to_vec() };
+        Ok(output)
+    }
+
+    /// Returns whether all further input may bypass the rewriter.
+    pub fn is_complete(&self) -> bool {
+        matches!(self.position, Position::End) && self.unparsed.is_empty()
+    }
+
+    /// Returns how much of `input` it has consumed, or `None` if it needs more.
+    fn rewrite_step(&mut self, input: &[u8], output: &mut Vec<u8>) -> io::Result<Option<usize>> {
+        let unchanged_len = match &mut self.position {
+            Position::Head => return self.rewrite_head(input, output),
+            // Some servers merge trailers into the headers.
+            Position::ChunkedBody(Body::Line(LineKind::Trailer, _)) => {
+                let Some(len) = self.find_end(input, &[b"\n"])? else { return Ok(None) };
+                if input[..len].trim_ascii().is_empty() {
+                    self.position = Position::End;
+                }
+                append_unless_proxy_header(&input[..len], output);
+                return Ok(Some(len));
+            }
+            Position::ChunkedBody(body) => {
+                let step = match *body {
+                    Body::ChunkData(len @ 1..) => &input[..input.len().min(len as usize)],
+                    _ => list_lines(input).next().unwrap_or(input),
+                };
+                body.consume_bytes(step).map_err(|_| create_error("an HTTP chunk is malformed"))?
+            }
+            Position::End => input.len(),
+            // A server may accept HTTP/1 on the same port, so nothing else may pass.
+            Position::Preface if !input.starts_with(PREFACE) => {
+                let error = || create_error("the client chose h2, and sent no HTTP/2 preface");
+                return PREFACE.starts_with(input).then_some(None).ok_or_else(error);
+            }
+            Position::Preface => {
+                self.position = Position::Frames { decoder: Decoder::default(), remaining_len: 0 };
+                PREFACE.len()
+            }
+            Position::Frames { remaining_len: remaining_len @ 1.., .. } => {
+                let len = input.len().min(*remaining_len);
+                *remaining_len -= len;
+                len
+            }
+            Position::Frames { decoder, remaining_len } => {
+                let Some(header) = parse_header(input) else { return Ok(None) };
+                if header.kind == HEADERS {
+                    let block =
+                        HeaderBlock::decode(input, &header, &mut self.scanned_len, decoder)?;
+                    let Some(mut block) = block else { return Ok(None) };
+                    block.fields.retain(|(name, _)| !is_proxy_header(name));
+                    if block.fields.iter().any(|(name, _)| name == b":method") {
+                        let headers = self.origin.list_headers().into_iter();
+                        block.fields.extend(
+                            headers.map(|(name, value)| (name.to_lowercase().into(), value.into())),
+                        );
+                    }
+                    block.append_as_literals(&header, output);
+                    return Ok(Some(block.frames.len()));
+                }
+                *remaining_len = header.payload_len;
+                FRAME_HEADER_LEN
+            }
+        };
+        output.extend_from_slice(&input[..unchanged_len]);
+        Ok(Some(unchanged_len))
+    }
+
+    fn rewrite_head(&mut self, input: &[u8], output: &mut Vec<u8>) -> io::Result<Option<usize>> {
+        let Some(head_len) = self.find_end(input, &[b"\n\r\n", b"\n\n"])? else { return Ok(None) };
+        let lines = Vec::from_iter(list_lines(&input[..head_len]));
+        let mut headers = vec![EMPTY_HEADER; lines.len()];
+        let mut request = httparse::Request::new(&mut headers);
+        let (Ok(Status::Complete(_)), [request_line, header_lines @ .., empty_line]) =
+            (request.parse(&input[..head_len]), &lines[..])
+        else {
+            return Err(create_error("the head of an HTTP request is malformed"));
+        };
+        self.position = match parse_request_body(request.version, request.headers) {
+            Ok(Body::Length(_)) => Position::End,
+            Ok(body) => Position::ChunkedBody(body),
+            Err(cause) => return Err(create_error(cause)),
+        };
+        // The new headers come first, so a server that ignores those past a limit still gets them.
+        output.extend_from_slice(request_line);
+        for (name, value) in self.origin.list_headers() {
+            output.extend(format!("{name}: {value}\r\n").as_bytes());
+        }
+        header_lines.iter().for_each(|line| append_unless_proxy_header(line, output));
+        output.extend_from_slice(empty_line);
+        Ok(Some(head_len))
+    }
+
+    /// Returns the length of `input` up to the end of the first of `delimiters`.
+    fn find_end(&mut self, input: &[u8], delimiters: &[&[u8]]) -> io::Result<Option<usize>> {
+        let is_end = |&len: &usize| delimiters.iter().any(|it| input[..len].ends_with(it));
+        let end = (self.scanned_len..=input.len()).find(is_end);
+        self.scanned_len = if end.is_some() { 0 } else { input.len() };
+        match self.scanned_len {
+            ..=MAX_BLOCK_LEN => Ok(end),
+            _ => Err(create_error("the head or a trailer of an HTTP request exceeds 256 KiB")),
+        }
+    }
+}
+
+fn append_unless_proxy_header(line: &[u8], output: &mut Vec<u8>) {
+    let name = line.split(|&byte| byte == b':').next().unwrap_or(line);
+    if !is_proxy_header(name.trim_ascii()) {
+        output.extend_from_slice(line);
+    }
+}
+
+fn list_lines(input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    input.split_inclusive(|&byte| byte == b'\n')
+}

@@ -1,0 +1,112 @@
+use super::*;
+use crate::{
+    hpack::Field,
+    http2::{DATA, END_HEADERS, END_STREAM, append_frame},
+};
+
+const STEP_LENS: [usize; 4] = [1, 2, 7, usize::MAX];
+
+fn create_origin(ip: &str, has_tls: bool) -> ClientOrigin {
+    ClientOrigin { ip: ip.parse().unwrap(), has_tls }
+}
+
+fn rewrite_input(
+    mut rewriter: RequestRewriter,
+    input: &[u8],
+    step_len: usize,
+) -> io::Result<Vec<u8>> {
+    let mut output = Vec::new();
+    for chunk in input.chunks(step_len) {
+        rewriter.push_input(chunk);
+        while let bytes = rewriter.poll_output()?
+            && !bytes.is_empty()
+        {
+            assert!(bytes.len() <= OUTPUT_STEP_LEN + MAX_BLOCK_LEN);
+            output.extend(bytes);
+        }
+    }
+    Ok(output)
+}
+
+/// Returns the fields of each header block of a connection that has only such blocks and DATA.
+fn decode_blocks(connection: &[u8]) -> Vec<Vec<Field>> {
+    let mut input = connection.strip_prefix(PREFACE).unwrap();
+    let (mut decoder, mut blocks) = (Decoder::default(), Vec::new());
+    while let Some(header) = parse_header(input) {
+        let mut frame_len = FRAME_HEADER_LEN + header.payload_len;
+        if header.kind != DATA {
+            let block = HeaderBlock::decode(input, &header, &mut 0, &mut decoder).unwrap().unwrap();
+            frame_len = block.frames.len();
+            blocks.push(block.fields);
+        }
+        input = &input[frame_len..];
+    }
+    blocks
+}
+
+#[test]
+fn claims_leave_the_head_and_the_trailers_but_not_the_body() {
+    let body = "e\r\nX-Real-IP: 1\r\n\r\n0\r\n";
+    let input = format!(
+        "POST / HTTP/1.1\r\nx-FORWARDED-for: 1\r\nHost: a\nX_Forwarded.For: 1\r\nForwarded: for=1\r\n\
+         Transfer-Encoding: chunked\r\nTrue-Client-IP: 1\r\n\r\n\
+         {body}X-Real-IP : 1\r\nDigest: 2\r\n\r\nX-Real-IP: upgraded\r\n"
+    );
+    let expected = format!(
+        "POST / HTTP/1.1\r\nForwarded: for=192.0.2.1;proto=http\r\nX-Forwarded-For: 192.0.2.1\r\n\
+         X-Forwarded-Proto: http\r\nX-Real-IP: 192.0.2.1\r\nHost: a\n\
+         Transfer-Encoding: chunked\r\n\r\n{body}Digest: 2\r\n\r\nX-Real-IP: upgraded\r\n"
+    );
+    for step_len in STEP_LENS {
+        let rewriter = RequestRewriter::for_http1(create_origin("::ffff:192.0.2.1", false));
+        let output = rewrite_input(rewriter, input.as_bytes(), step_len).unwrap();
+        assert_eq!(String::from_utf8(output).unwrap(), expected);
+    }
+}
+
+#[test]
+fn claim_in_the_dynamic_table_leaves_every_later_request() {
+    let mut input = PREFACE.to_vec();
+    append_frame(&mut input, HEADERS, END_HEADERS, 1, b"\x82\x40\x09x-real-ip\x011\x40\x01a\x01b");
+    append_frame(&mut input, DATA, 0, 1, b"x-real-ip");
+    append_frame(&mut input, HEADERS, END_HEADERS | END_STREAM, 1, b"\xbe\xbf");
+    append_frame(&mut input, HEADERS, END_HEADERS | END_STREAM, 3, b"\x82\xbf\xbe");
+    let request = [
+        (":method", "GET"),
+        ("a", "b"),
+        ("forwarded", "for=\"[2001:db8::1]\";proto=https"),
+        ("x-forwarded-for", "2001:db8::1"),
+        ("x-forwarded-proto", "https"),
+        ("x-real-ip", "2001:db8::1"),
+    ];
+    let request: [Field; _] = request.map(|(name, value)| (name.into(), value.into()));
+    for step_len in STEP_LENS {
+        let rewriter = RequestRewriter::for_http2(create_origin("2001:db8::1", true));
+        let output = rewrite_input(rewriter, &input, step_len).unwrap();
+        assert_eq!(decode_blocks(&output), [&request[..], &request[1..2], &request[..]]);
+    }
+}
+
+#[test]
+fn expanded_blocks_are_returned_in_bounded_steps() {
+    let mut input = PREFACE.to_vec();
+    let entry = [&b"\x40\x01a\x7f\x81\x1e"[..], &[b'b'; 3968]].concat();
+    append_frame(&mut input, HEADERS, END_HEADERS, 1, &entry);
+    (0..20).for_each(|_| append_frame(&mut input, HEADERS, END_HEADERS, 1, &[0xbe; 60]));
+    let rewriter = RequestRewriter::for_http2(create_origin("::1", true));
+    assert_eq!(decode_blocks(&rewrite_input(rewriter, &input, usize::MAX).unwrap()).len(), 21);
+}
+
+#[test]
+fn input_that_could_hide_a_claim_is_refused() {
+    let origin = create_origin("::1", true);
+    let endless_head = [&b"GET / HTTP/1.1\r\nA: "[..], &[b'a'; MAX_BLOCK_LEN]].concat();
+    for (rewriter, input) in [
+        (RequestRewriter::for_http2(origin), &b"GET / HTTP/1.1\r\n"[..]),
+        (RequestRewriter::for_http1(origin), b"GET / HTTP/1.1\r\nA: b\r\n X-Real-IP: 1\r\n\r\n"),
+        (RequestRewriter::for_http1(origin), b"GET / HTTP/1.1\r\nA: b\rX-Real-IP: 1\r\n\r\n"),
+        (RequestRewriter::for_http1(origin), &endless_head),
+    ] {
+        assert!(rewrite_input(rewriter, input, 1000).is_err());
+    }
+}
