@@ -1,4 +1,6 @@
 //! The certificates that clients see, and their live reload.
+//!
+//! A valid certificate is never replaced by a broken one, and never loses to one.
 
 use std::{
     fs,
@@ -11,11 +13,11 @@ use parking_lot::{Mutex, RwLock};
 use rustls::{
     client::verify_server_name,
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{PrivateKeyDer, ServerName, pem::PemObject},
     server::{ClientHello, ParsedCertificate, ResolvesServerCert},
     sign::CertifiedKey,
 };
-use x509_parser::extensions::GeneralName;
+use x509_parser::{certificate::Validity, extensions::GeneralName, parse_x509_certificate};
 
 use crate::config::CertificateFiles;
 
@@ -27,8 +29,8 @@ const MAX_REPORTED_DOMAIN_COUNT: usize = 64;
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
 
-/// Selects the first certificate that covers the server name and that the client can verify.
-/// Failing that, the name counts more, and the order decides.
+/// Selects a certificate that covers the server name, then one whose signature the client can
+/// verify, then one within its validity period, and then the first.
 #[derive(Debug)]
 pub(crate) struct Certificates(RwLock<Arc<[Slot]>>);
 
@@ -44,9 +46,9 @@ struct Slot {
 #[derive(Debug, Clone)]
 struct Certificate {
     key: Arc<CertifiedKey>,
-    expiry_timestamp: i64,
-    is_within_validity: bool,
-    wildcard_domains: Vec<String>,
+    validity: Validity,
+    /// In lower case.
+    dns_names: Vec<String>,
 }
 
 impl Certificates {
@@ -59,16 +61,27 @@ impl Certificates {
     }
 
     /// Loads the pairs of a reloaded configuration. One that is outside its validity period keeps
-    /// the certificate that its files had before, and is an error if the files are new.
+    /// the certificate that its files had before. New files must pass [`Self::check_validity`].
     pub(crate) fn load_replacement(&self, pairs: &[CertificateFiles]) -> Result<Self> {
         let (replacement, slots) = (Self::load(pairs)?, self.0.read().clone());
-        for slot in replacement.0.read().iter().filter(|it| !it.current.read().is_within_validity) {
-            let file = &slot.files.certificate_file;
-            let previous = (slots.iter().find(|it| it.files.certificate_file == *file))
-                .with_context(|| format!("{} is expired or not valid yet", file.display()))?;
-            *slot.current.write() = previous.current.read().clone();
+        let new_slots = replacement.0.read().clone();
+        let find_previous = |slot: &Slot| {
+            slots.iter().find(|it| it.files.certificate_file == slot.files.certificate_file)
+        };
+        for slot in new_slots.iter().filter(|slot| !slot.is_valid()) {
+            if let Some(previous) = find_previous(slot) {
+                *slot.current.write() = previous.current.read().clone();
+            }
         }
+        let mut added_slots = new_slots.iter().filter(|slot| find_previous(slot).is_none());
+        added_slots.try_for_each(|slot| slot.check_validity(&new_slots))?;
         Ok(replacement)
+    }
+
+    /// Fails if a client could get a certificate that is outside its validity period.
+    pub(crate) fn check_validity(&self) -> Result<()> {
+        let slots = self.0.read();
+        slots.iter().try_for_each(|slot| slot.check_validity(&slots))
     }
 
     pub(crate) fn replace_with(&self, replacement: Self) {
@@ -101,39 +114,74 @@ impl Certificates {
     /// Returns each `DOMAIN` for which a certificate covers `*.DOMAIN`.
     pub(crate) fn list_wildcard_domains(&self) -> Vec<String> {
         let slots = self.0.read();
-        let domains = slots.iter().flat_map(|slot| slot.current.read().wildcard_domains.clone());
+        let names = slots.iter().flat_map(|slot| slot.current.read().dns_names.clone());
+        let domains = names.filter_map(|name| name.strip_prefix("*.").map(str::to_owned));
         domains.take(MAX_REPORTED_DOMAIN_COUNT).collect()
     }
 
     /// Returns the Unix time at which the first certificate expires.
     pub(crate) fn get_earliest_expiry(&self) -> Option<i64> {
-        self.0.read().iter().map(|slot| slot.current.read().expiry_timestamp).min()
+        self.0.read().iter().map(|slot| slot.current.read().validity.not_after.timestamp()).min()
     }
 }
 
 impl ResolvesServerCert for Certificates {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         let slots = self.0.read();
-        let keys = slots.iter().map(|slot| slot.current.read().key.clone());
         let name = hello.server_name().and_then(|name| ServerName::try_from(name).ok());
-        keys.min_by_key(|key| {
-            (slots.len() > 1).then(|| {
-                let has_name = name.as_ref().is_some_and(|name| covers_name(key, name));
-                (!has_name, key.key.choose_scheme(hello.signature_schemes()).is_none())
-            })
-        })
+        let rank_slot = |slot: &Slot| {
+            let Certificate { key, validity, .. } = &*slot.current.read();
+            let has_name = name.as_ref().is_some_and(|name| covers_name(key, name));
+            let has_scheme = key.key.choose_scheme(hello.signature_schemes()).is_some();
+            (!has_name, !has_scheme, !validity.is_valid())
+        };
+        let slot = slots.iter().min_by_key(|slot| (slots.len() > 1).then(|| rank_slot(slot)))?;
+        Some(slot.current.read().key.clone())
     }
 }
 
 impl Slot {
+    fn is_valid(&self) -> bool {
+        self.current.read().validity.is_valid()
+    }
+
+    /// An invalid certificate passes only if the valid ones of `slots` cover all its names.
+    fn check_validity(&self, slots: &[Slot]) -> Result<()> {
+        let certificate = self.current.read().clone();
+        let is_covered = |name: &String| {
+            let host = ServerName::try_from(name.as_str());
+            slots.iter().filter(|slot| slot.is_valid()).any(|slot| {
+                let other = slot.current.read();
+                other.dns_names.contains(name)
+                    || host.as_ref().is_ok_and(|host| covers_name(&other.key, host))
+            })
+        };
+        let names = &certificate.dns_names;
+        if !names.is_empty() && names.iter().all(is_covered) {
+            return Ok(());
+        }
+        (certificate.check_period(&self.files.certificate_file))
+            .context("renew the certificate, or remove its entry from `certificates`")
+    }
+
     fn reload_files(&self) -> Result<()> {
-        let certificate = load_certificate(&self.files)?;
-        let file = self.files.certificate_file.display();
-        ensure!(certificate.is_within_validity, "{file} is expired or not valid yet");
+        let (certificate, file) = (load_certificate(&self.files)?, &self.files.certificate_file);
+        certificate.check_period(file)?;
         if certificate.key.cert != self.current.read().key.cert {
-            tracing::info!(%file, "reloaded a public certificate");
+            tracing::info!(file = %file.display(), "reloaded a public certificate");
             *self.current.write() = certificate;
         }
+        Ok(())
+    }
+}
+
+impl Certificate {
+    fn check_period(&self, file: &Path) -> Result<()> {
+        let (Validity { not_before, not_after }, file) = (&self.validity, file.display());
+        ensure!(
+            self.validity.is_valid(),
+            "{file} is expired or not valid yet: its period is {not_before} to {not_after}"
+        );
         Ok(())
     }
 }
@@ -152,19 +200,22 @@ fn load_certificate(files: &CertificateFiles) -> Result<Certificate> {
 }
 
 fn parse_certificate(chain_pem: &[u8], key_pem: &[u8]) -> Result<Certificate> {
-    let chain = CertificateDer::pem_slice_iter(chain_pem).collect::<Result<Vec<_>, _>>()?;
-    ensure!(!chain.is_empty(), "certificate_file contains no certificate");
+    let chain_pem = String::from_utf8_lossy(chain_pem);
+    let chain = splice_identity::parse_certificates(&chain_pem, "certificate_file")?;
+    for (index, certificate) in chain.iter().enumerate() {
+        parse_x509_certificate(certificate)
+            .with_context(|| format!("certificate {} of the chain is malformed", index + 1))?;
+    }
     let key = CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_slice(key_pem)?, &PROVIDER)?;
-    let (_, leaf) = x509_parser::parse_x509_certificate(key.end_entity_cert()?)?;
+    let (_, leaf) = parse_x509_certificate(key.end_entity_cert()?)?;
     let names = leaf.subject_alternative_name()?.into_iter().flat_map(|it| &it.value.general_names);
-    let wildcard_domains = names.filter_map(|name| match name {
-        GeneralName::DNSName(name) => name.strip_prefix("*.").map(str::to_ascii_lowercase),
+    let dns_names = names.filter_map(|name| match name {
+        GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
         _ => None,
     });
     Ok(Certificate {
-        wildcard_domains: wildcard_domains.collect(),
-        expiry_timestamp: leaf.validity().not_after.timestamp(),
-        is_within_validity: leaf.validity().is_valid(),
+        dns_names: dns_names.collect(),
+        validity: leaf.validity().clone(),
         key: Arc::new(key),
     })
 }

@@ -27,6 +27,10 @@ fn load_and_run(arguments: &GatewayArguments, is_upgrade: bool, log_queue: LogQu
         "credentials.certificate_file names {identity}, which is not a gateway"
     );
     let certificates = Certificates::load(&config.certificates)?;
+    // A successor cannot keep its predecessor's certificates. A first process has none to lose.
+    if arguments.check || is_upgrade {
+        certificates.check_validity()?;
+    }
     if arguments.check {
         println!("{} is valid", arguments.config.display());
         return Ok(());

@@ -75,14 +75,26 @@ pub(crate) fn compute_id(bytes: &[u8]) -> String {
 }
 
 /// Parses one or more certificates. `item` names them in the error.
-pub(crate) fn parse_certificates(
+///
+/// The PEM reader skips a marker that is not alone on its line, and with it a certificate. So the
+/// markers of concatenated files are separated, and any other skipped one is an error.
+pub fn parse_certificates(
     pem: &str,
     item: &'static str,
 ) -> Result<Vec<CertificateDer<'static>>, Error> {
-    match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
-        Ok(certificates) if !certificates.is_empty() => Ok(certificates),
-        Ok(_) => Err(Error::Pem { item, error: rustls::pki_types::pem::Error::NoItemsFound }),
-        Err(error) => Err(Error::Pem { item, error }),
+    let pem = pem.replace('\u{feff}', "\n").replace("----------BEGIN ", "-----\n-----BEGIN ");
+    let lines = Vec::from_iter(pem.split(['\r', '\n']).map(str::trim));
+    let certificates = CertificateDer::pem_slice_iter(lines.join("\n").as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(|error| Error::Pem { item, error })?;
+    let lines = lines.iter().filter(|line| !line.starts_with('#'));
+    let marker_count: usize = lines.map(|line| line.matches(" CERTIFICATE-----").count()).sum();
+    match certificates.len() {
+        0 => Err(Error::Pem { item, error: rustls::pki_types::pem::Error::NoItemsFound }),
+        count if marker_count > 2 * count => Err(Error::Certificate(format!(
+            "the {item} has {marker_count} BEGIN and END markers, but only {count} readable certificates"
+        ))),
+        _ => Ok(certificates),
     }
 }
 
