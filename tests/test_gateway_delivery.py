@@ -6,11 +6,13 @@ import signal
 import socket
 import struct
 import termios
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import Cluster, run_dev_cluster, wait_until
+from quic_client import QuicClient
 from scripted_client import (
     SMALL_CLUSTER_OPTIONS,
     SOCKET_TIMEOUT_S,
@@ -18,6 +20,7 @@ from scripted_client import (
     SegmentedTlsClient,
     check_echo,
 )
+from scripted_quic_client import create_scripted_service, start_observer, wait_for_event
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
 # More than a stream's initial credit, and less than a client's initial congestion window.
@@ -93,6 +96,41 @@ def test_paused_service_gets_all_acknowledged_input_before_a_reset(
         client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     result = wait_until(lambda: result_file.exists() and result_file.read_text(), "the reset")
     assert result == f"{PAUSED_INPUT_BYTES} client_reset"
+
+
+def test_hung_service_gets_the_last_input_of_departed_clients(tmp_path: Path) -> None:
+    linger_s = 0.2
+    options = [*SMALL_CLUSTER_OPTIONS, f"--set=gateway.timeouts.linger_ms={linger_s * 1000:.0f}"]
+    with run_dev_cluster(tmp_path, *options) as cluster:
+        ip = cluster.gateways[0].public_ip
+        quic_address = ip, create_scripted_service(cluster)["quic"]
+        tcp_address = ip, cluster.create_service("ledger", "tcp")["tcp"]
+        quic_observer, quic_client = (QuicClient(cluster, quic_address) for _ in range(2))
+        observer_id = start_observer(quic_observer)
+        upload_id = quic_client.open_stream(is_unidirectional=True)
+        tcp_observer = socket.create_connection(tcp_address, SOCKET_TIMEOUT_S)
+        replies = tcp_observer.makefile()
+
+        def count_other_requests() -> int:
+            tcp_observer.sendall(b"\n")
+            sequence, _, total, *_ = replies.readline().split()
+            return int(total) - int(sequence)
+
+        assert count_other_requests() == 0
+        holder_pids = [cluster.get_holder(name)["pid"] for name in ("ledger", "scripted")]
+        for pid in holder_pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            with socket.create_connection(tcp_address, SOCKET_TIMEOUT_S) as client:
+                client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                client.sendall(b"x\n" * REQUEST_COUNT)
+            quic_client.upload_and_close(upload_id, bytes(PAUSED_INPUT_BYTES))
+            time.sleep(10 * linger_s)
+        finally:
+            for pid in holder_pids:
+                os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: count_other_requests() == REQUEST_COUNT, "all TCP input")
+        wait_for_event(quic_observer, observer_id, f"input {PAUSED_INPUT_BYTES}")
 
 
 def test_service_that_was_deleted_during_a_handshake_serves_after_a_restore(tmp_path: Path) -> None:

@@ -45,6 +45,8 @@ pub struct Service {
     pub(crate) refusals: Mutex<Option<Box<Refusals>>>,
     /// Counts what its HTTP exchanges hold.
     pub(crate) http_bytes: Pool,
+    /// Counts what its departed clients hold.
+    pub(crate) final_input_bytes: Pool,
 }
 
 /// Counts the connections of each worker. Clones share the counts.
@@ -76,6 +78,7 @@ impl Service {
             is_holder_suspected: AtomicBool::new(false),
             refusals: Mutex::default(),
             http_bytes: Pool::new(usize::MAX),
+            final_input_bytes: Pool::new(usize::MAX),
         }
     }
 

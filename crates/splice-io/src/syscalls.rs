@@ -46,7 +46,7 @@ pub fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
 }
 
 /// Returns the number of unread bytes in the receive queue.
-pub(crate) fn get_receive_queue_len(socket: BorrowedFd) -> io::Result<usize> {
+pub fn get_receive_queue_len(socket: BorrowedFd) -> io::Result<usize> {
     let mut queue_len: c_int = 0;
     // SAFETY: `FIONREAD` writes one `c_int` through the pointer, which outlives the call.
     check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::FIONREAD, &raw mut queue_len) })?;

@@ -46,6 +46,8 @@ pub struct Progress {
     /// The driver must close the client.
     pub close_reason: Option<CloseReason>,
     pub error: Option<io::Error>,
+    /// That close would discard input, so the driver first tries [`WorkerCore::keep_final_input`].
+    pub has_final_input: bool,
 }
 
 impl TcpRelay {
@@ -104,7 +106,7 @@ impl TcpRelay {
         let mut progress = Progress::default();
         progress.error = self.transfer_bytes(socket, payloads, core, &mut progress).err();
         if progress.error.is_some() || self.relay.output != Output::Open {
-            progress.close_reason = self.find_close_reason(key, socket, &progress, core);
+            progress.close_reason = self.find_close_reason(key, socket, &mut progress, core);
         }
         progress
     }
@@ -156,7 +158,7 @@ impl TcpRelay {
         &mut self,
         key: ClientKey,
         socket: &mut impl TcpSocket,
-        progress: &Progress,
+        progress: &mut Progress,
         core: &mut WorkerCore<L>,
     ) -> Option<CloseReason> {
         let has_relayed = progress.relayed_len > 0;
@@ -180,6 +182,7 @@ impl TcpRelay {
                     tunnel.request_resume(id);
                     return None;
                 }
+                progress.has_final_input = is_overdue;
                 is_overdue.then(|| reason.into())
             }
             // The kernel soon abandons a closed socket whose peer does not read, so it stays open.

@@ -18,6 +18,7 @@ use super::WorkerCore;
 use crate::{
     action::{Action, ClientEvent, Observation},
     close::{CloseReason, CloseRecord},
+    final_input::{FinalInputBudget, FinalInputCharge},
     key::{ClientKey, ServiceKey, StreamKey, TunnelKey},
     service::Service,
 };
@@ -46,6 +47,8 @@ pub(super) struct Client<L> {
     pub(super) deadline: Option<Instant>,
     /// Calls of [`WorkerCore::extend_linger_timeout`] since the last progress.
     pub(super) linger_extension_count: u16,
+    /// Set by [`WorkerCore::keep_final_input`].
+    pub(super) final_input_charge: Option<Box<FinalInputCharge>>,
     /// Its HTTP response has not begun or has a known length, so a paced drain waits for it.
     pub(super) is_awaiting_response: bool,
     /// `None` while only a later request can select it.
@@ -80,6 +83,7 @@ impl<L: Copy> WorkerCore<L> {
             phase: Phase::Handshaking,
             deadline: None,
             linger_extension_count: 0,
+            final_input_charge: None,
             is_awaiting_response: false,
             service: service.cloned(),
             scheme,
@@ -165,6 +169,22 @@ impl<L: Copy> WorkerCore<L> {
             self.set_client_timer(key, Some(interval));
         }
         is_extended
+    }
+
+    /// Restarts the extensions of a departed client that holds `held_len` bytes of input. Returns
+    /// false if `budget` has no space for it, and the driver must discard that input.
+    pub fn keep_final_input(
+        &mut self,
+        key: ClientKey,
+        held_len: usize,
+        budget: &FinalInputBudget,
+    ) -> bool {
+        let Some(client) = self.clients.get_mut(key) else { return false };
+        if let (None, Some(service)) = (&client.final_input_charge, &client.service) {
+            client.final_input_charge = budget.try_charge(service, held_len).map(Box::new);
+        }
+        client.linger_extension_count = 0;
+        client.final_input_charge.is_some() && self.extend_linger_timeout(key)
     }
 
     /// Removes a client and records why. Its stream is aborted unless both directions have ended.

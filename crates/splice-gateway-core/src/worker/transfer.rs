@@ -195,6 +195,7 @@ impl<L: Copy> WorkerCore<L> {
             phase,
             deadline: None,
             linger_extension_count: 0,
+            final_input_charge: None,
             is_awaiting_response: false,
             service: Some(backend.service.clone()),
             scheme: state.scheme,

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::RwLock;
 use socket2::Socket;
 use splice_api::GatewayGroup;
-use splice_gateway_core::{Admission, Directory};
+use splice_gateway_core::{Admission, Directory, FinalInputBudget};
 use splice_proto::{budget::Pool, id::Incarnation, listen::to_wildcard};
 
 use super::{
@@ -31,6 +31,7 @@ pub(crate) struct QuicResources {
     pub(crate) sockets: Sockets,
     /// Backs the connections' windows and retained packets.
     pub(crate) buffer_pool: Pool,
+    pub(crate) final_input_budget: FinalInputBudget,
     /// Distinguishes this process's connection IDs from those of `predecessors`.
     pub(crate) process_index: u8,
     pub(crate) predecessors: RwLock<Vec<ForwardingTarget>>,

@@ -183,7 +183,9 @@ impl Clients {
             if is_blocked || client.has_headroom {
                 self.socket_buffers.update_headroom(key, client, is_blocked);
             }
-            if let Some(reason) = progress.close_reason {
+            let is_kept =
+                progress.has_final_input && self.socket_buffers.keep_final_input(key, client, core);
+            if let Some(reason) = progress.close_reason.filter(|_| !is_kept) {
                 self.close_client(key, reason, progress.error, core);
             } else if progress.has_more_work {
                 self.queue_client(key);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mio::Registry;
-use splice_gateway_core::{Admission, Directory, http::HttpBudget};
+use splice_gateway_core::{Admission, Directory, FinalInputBudget, http::HttpBudget};
 use splice_io::Ring;
 use splice_proto::budget::Pool;
 use tokio::sync::mpsc::UnboundedSender;
@@ -42,6 +42,7 @@ pub(crate) struct TcpResources {
     /// The kernel memory that client sockets may have beyond their base size.
     pub(crate) socket_buffer_pool: Pool,
     pub(crate) http_budget: HttpBudget,
+    pub(crate) final_input_budget: FinalInputBudget,
 }
 
 /// One worker's TCP and TLS client legs.
@@ -74,7 +75,11 @@ impl TcpDriver {
             tls_configs: tls_configs.clone(),
             http_budget: resources.http_budget.clone(),
         };
-        let socket_buffers = SocketBuffers::new(buffer_size, resources.socket_buffer_pool.clone());
+        let socket_buffers = SocketBuffers::new(
+            buffer_size,
+            resources.socket_buffer_pool.clone(),
+            resources.final_input_budget.clone(),
+        );
         Self {
             acceptor: Acceptor::new(
                 registry.clone(),

@@ -2,16 +2,20 @@
 //!
 //! The kernel's own tuning has no limit per process, and a small fixed size limits throughput.
 
-use std::time::{Duration, Instant};
+use std::{
+    os::fd::AsFd,
+    time::{Duration, Instant},
+};
 
 use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
-use splice_gateway_core::ClientKey;
-use splice_io::socket::{adjust_receive_headroom, set_buffer_size};
+use splice_gateway_core::{ClientKey, FinalInputBudget};
+use splice_io::socket::{adjust_receive_headroom, get_receive_queue_len, set_buffer_size};
 use splice_proto::budget::{Pool, Reservation};
 
 use super::client::Client;
+use crate::leg::Core;
 
 /// Traffic is counted here in units of at least this size, which keeps messages off this path.
 const SAMPLE_LEN: u32 = 256 << 10;
@@ -28,6 +32,7 @@ const POOL_SHARE_DIVISOR: usize = 8;
 pub(super) struct SocketBuffers {
     base_size: usize,
     pool: Pool,
+    final_input_budget: FinalInputBudget,
     transfers: FxHashMap<ClientKey, BulkTransfer>,
     interval_end: Option<Instant>,
 }
@@ -40,8 +45,14 @@ struct BulkTransfer {
 }
 
 impl SocketBuffers {
-    pub(super) fn new(base_size: usize, pool: Pool) -> Self {
-        Self { base_size, pool, transfers: FxHashMap::default(), interval_end: None }
+    pub(super) fn new(base_size: usize, pool: Pool, final_input_budget: FinalInputBudget) -> Self {
+        Self {
+            base_size,
+            pool,
+            final_input_budget,
+            transfers: FxHashMap::default(),
+            interval_end: None,
+        }
     }
 
     #[inline]
@@ -77,6 +88,18 @@ impl SocketBuffers {
             true => adjust_receive_headroom(socket, size).unwrap_or(false),
             false => set_buffer_size(socket, size).is_err(),
         };
+    }
+
+    /// Returns whether a departed client's socket may keep its unread input for longer.
+    #[cold]
+    pub(super) fn keep_final_input(
+        &self,
+        key: ClientKey,
+        client: &Client,
+        core: &mut Core,
+    ) -> bool {
+        let held_len = get_receive_queue_len(client.stream.socket().as_fd()).unwrap_or(0);
+        core.keep_final_input(key, held_len, &self.final_input_budget)
     }
 
     /// Restores the base size of buffers that are empty and have been idle for an interval.
