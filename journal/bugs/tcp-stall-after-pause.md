@@ -41,3 +41,22 @@ A run with writes of 2 bytes did not finish in 55 s on either build. No network 
 `test_receive_buffer_does_not_grow_for_a_queue_that_the_kernel_can_compact`. The tester's workload
 is kept unchanged as the benchmark `workloads/tcp-holder-pause.toml`, whose gate 5 checks the 2 s. Run it with
 `splice bench run workloads/tcp-holder-pause.toml --quick`. CI does not time it.
+
+## When the gateway itself is paused
+
+A stopped gateway cannot add headroom, so the protection must be in the kernel. After a pause of 9.5 s, 72 of 100 busy clients were late, by up to 6.8 s.
+With `net.ipv4.tcp_shrink_window=1`, none was in three runs. `deploy/sysctl.conf` and the lab now set it. Its cost was not measured.
+
+No socket option matched that. Each cell counts, of 60 clients on loopback, those left with an unacknowledged segment at an unread buffer of 128 KiB. Its
+four figures are for writes with a median of 90, 245, 545 and 1,800 bytes, one run each.
+
+| window limit | MTU 65,536 | MTU 1,500 | MTU 65,536, shrinking | MTU 1,500, shrinking |
+|---|---|---|---|---|
+| 128 KiB, as before | 11, 18, 30, 45 | 2, 3, 2, 0 | 0, 1, 0, 0 | 0, 0, 0, 0 |
+| 64 KiB | 13, 8, 9, 3 | 1, 1, 3, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 32 KiB | 8, 10, 3, 4 | 1, 0, 1, 0 | 0, 1, 2, 1 | 0, 0, 0, 0 |
+| 16 KiB | 13, 10, 6, 0 | 0, 0, 7, 0 | 0, 1, 4, 2 | 0, 0, 3, 0 |
+| 64 KiB without window scaling | 4, 2, 3, 1 | 0, 1, 2, 1 | 4, 3, 0, 1 | 1, 0, 1, 0 |
+
+A lower limit only delays the moment at which the window covers all free space, and it costs throughput. An unlocked buffer was rejected again: it gives up the
+bound on a socket's memory. `tests/known_bugs/scripts/gateway_pause_leaves_tcp_clients_in_backoff.py` shows the stall with the kernel's default.

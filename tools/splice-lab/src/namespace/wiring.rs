@@ -1,6 +1,6 @@
 //! Creates the lab's namespaces, bridges, links and routes.
 
-use std::{fs, net::IpAddr};
+use std::{fs, net::IpAddr, path::Path};
 
 use anyhow::{Context, Result};
 use splice_init::topology::{NodeSpec, Topology};
@@ -113,11 +113,24 @@ fn list_member_commands(member: &Member) -> Vec<String> {
 
 fn configure_namespace(namespace: &str, is_router: bool, commands: &[String]) -> Result<()> {
     run_in_namespace(Some(namespace), || {
-        // A new namespace inherits the machine's values. Hash policy 1 includes the ports.
-        let settings = [("ip_forward", u8::from(is_router)), ("fib_multipath_hash_policy", 1)];
+        // A new namespace inherits the machine's values.
+        let settings = [
+            ("net.ipv4.ip_forward", u8::from(is_router)),
+            // This policy includes the ports.
+            ("net.ipv4.fib_multipath_hash_policy", 1),
+            // A virtual link passes the sender's flow hash on to the router. A new hash after a
+            // retransmission timeout would send the flow to another gateway.
+            ("net.core.txrehash", 0),
+            // As in deploy/sysctl.conf.
+            ("net.ipv4.tcp_shrink_window", 1),
+        ];
         for (key, value) in settings {
-            fs::write(format!("/proc/sys/net/ipv4/{key}"), value.to_string())
-                .with_context(|| format!("cannot set net.ipv4.{key} in {namespace}"))?;
+            let path = Path::new("/proc/sys").join(key.replace('.', "/"));
+            // An older kernel lacks the last two.
+            if path.exists() {
+                fs::write(path, value.to_string())
+                    .with_context(|| format!("cannot set {key} in {namespace}"))?;
+            }
         }
         run_ip_batch(None, commands)
     })
