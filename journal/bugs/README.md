@@ -342,6 +342,8 @@
 - [After a gateway's crash, an evacuated host could not be removed without force.](redirect-prevents-host-removal.md)
 - [After a gateway's crash, redirecting sources delayed the signals of a host's shutdown.](redirects-delay-shutdown.md)
 - [SIGHUP installed an expired certificate](reload-installs-expired-certificate.md)
+- [A broken public certificate replaced, or won over, a valid one](broken-certificate-wins.md)
+- [Five small faults at the gateway's ports](gateway-conformance.md)
 - [The removal of a control node missed a key that it had got by a reload](reloaded-control-key.md)
 - [`host remove` freed a shared address that stayed on the removed host](removed-host-keeps-address.md)
 - [A repeated join lost the launch that it had committed](repeated-join.md)

@@ -146,6 +146,9 @@ pub struct QuicOptions {
     pub max_bidirectional_streams: u16,
     /// Unidirectional streams that one client may have open. HTTP/3 itself needs three.
     pub max_unidirectional_streams: u16,
+    /// Whether a client of steady small messages gets only 3 KiB of credit, so that it can change
+    /// its address during a gateway's pause. See `journal/pause-recovery.md`.
+    pub withhold_credit: bool,
     /// The public network interface on which established connections use AF_XDP.
     ///
     /// It saves the kernel's IP and UDP processing. Off because those packets then bypass the
@@ -274,6 +277,7 @@ impl Default for QuicOptions {
             forwarding_address: None,
             max_bidirectional_streams: 256,
             max_unidirectional_streams: 256,
+            withhold_credit: true,
             xdp_interface: None,
         }
     }

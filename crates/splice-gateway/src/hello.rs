@@ -4,7 +4,7 @@ use std::{collections::HashMap, io, sync::Arc};
 
 use parking_lot::Mutex;
 use rustls::{
-    ProtocolVersion, ServerConfig,
+    PeerMisbehaved, ProtocolVersion, ServerConfig,
     crypto::CryptoProvider,
     server::{Accepted, Acceptor, ClientHello, NoServerSessionStorage},
 };
@@ -17,6 +17,8 @@ use crate::{
 
 /// Limit on a ClientHello, record headers included.
 pub(crate) const MAX_HELLO_LEN: usize = 16 << 10;
+/// A record with the fatal alert `unrecognized_name` (RFC 6066, section 3).
+const UNRECOGNIZED_NAME_ALERT: &[u8] = &[21, 3, 3, 0, 2, 2, 112];
 
 /// The server configuration for each ALPN identifier that a listen URL selects.
 pub(crate) struct TlsConfigs {
@@ -92,7 +94,7 @@ impl TlsConfigs {
 pub(crate) fn parse_hello(input: &[u8]) -> io::Result<Option<Accepted>> {
     let (mut acceptor, mut unread) = (Acceptor::default(), input);
     while acceptor.read_tls(&mut unread)? > 0 {
-        if let Some(hello) = acceptor.accept().map_err(|(error, _)| io::Error::other(error))? {
+        if let Some(hello) = acceptor.accept().map_err(|(error, _)| convert_error(error))? {
             return Ok(Some(hello));
         }
     }
@@ -100,6 +102,19 @@ pub(crate) fn parse_hello(input: &[u8]) -> io::Result<Option<Accepted>> {
         return Err(io::Error::other(format!("ClientHello exceeds {MAX_HELLO_LEN} bytes")));
     }
     Ok(None)
+}
+
+/// Returns the TLS alert that tells a client why [`parse_hello`] has failed with `error`, if any.
+pub(crate) fn find_alert(error: &io::Error) -> Option<&'static [u8]> {
+    (error.kind() == io::ErrorKind::InvalidInput).then_some(UNRECOGNIZED_NAME_ALERT)
+}
+
+fn convert_error(error: rustls::Error) -> io::Error {
+    if error != PeerMisbehaved::ServerNameMustContainOneHostName.into() {
+        return io::Error::other(error);
+    }
+    let cause = "the TLS server name is not a host name: it must have no port or brackets";
+    io::Error::new(io::ErrorKind::InvalidInput, cause)
 }
 
 #[cfg(test)]

@@ -28,17 +28,13 @@ use prometheus_client::{
     registry::Registry,
 };
 use splice_identity::Credentials;
-use tokio::{
-    net::TcpListener,
-    sync::Semaphore,
-    task::JoinHandle,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpListener, task::JoinHandle};
+
+use crate::serve_newest_connections;
 
 /// With these limits, the listener cannot take the descriptors that the node's own work needs.
 const MAX_CONNECTION_COUNT: usize = 16;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const PROMETHEUS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -122,20 +118,12 @@ pub fn spawn_monitoring_task(
 
 /// Serves one request on each connection.
 async fn serve_connections(listener: TcpListener, router: Router) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let Ok((socket, _)) = listener.accept().await else {
-            sleep(ACCEPT_RETRY_INTERVAL).await;
-            continue;
-        };
+    let serve_connection = |socket| {
         let service = TowerToHyperService::new(router.clone());
-        let connection =
-            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
-        tokio::spawn(async move {
-            let _ = timeout(CONNECTION_TIMEOUT, connection).await;
-            drop(permit);
-        });
-    }
+        http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service)
+    };
+    serve_newest_connections(listener, MAX_CONNECTION_COUNT, CONNECTION_TIMEOUT, serve_connection)
+        .await;
 }
 
 fn encode_metrics(registries: &[Registry], headers: &HeaderMap) -> impl IntoResponse + use<> {

@@ -71,8 +71,10 @@ impl Authority {
             response.metadata.response_code = ResponseCode::FormErr;
             return response.to_vec().ok();
         };
-        if request.edns.is_some() {
-            response.edns.insert(Edns::new()).set_max_payload(MAX_UDP_PAYLOAD_BYTES);
+        if let Some(request_edns) = &request.edns {
+            let edns = response.edns.insert(Edns::new()).set_max_payload(MAX_UDP_PAYLOAD_BYTES);
+            // See RFC 3225, section 3.
+            edns.set_dnssec_ok(request_edns.flags().dnssec_ok);
         }
         response.queries.extend(request.queries.first().cloned());
         response.metadata.response_code = match &request.queries[..] {

@@ -10,7 +10,6 @@ mod options;
 mod tests;
 
 use std::{
-    collections::VecDeque,
     io::{self, IoSliceMut},
     net::{self, Ipv4Addr, SocketAddr},
     sync::Arc,
@@ -22,12 +21,11 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use splice_io::udp::create_udp_state;
+use splice_node::serve_newest_connections;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::{TcpListener, TcpStream, UdpSocket},
     sync::oneshot,
-    task::yield_now,
-    time::{sleep, timeout},
 };
 
 pub(crate) use self::authority::Authority;
@@ -44,7 +42,6 @@ const MIN_TCP_CONNECTIONS: usize = 16;
 /// Within those bounds, each listener may use this fraction of the process's descriptors.
 const DESCRIPTOR_SHARE_DIVISOR: u64 = 128;
 const TCP_CONNECTION_LIFETIME: Duration = Duration::from_secs(3);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type Sockets = (net::UdpSocket, net::TcpListener);
 
@@ -118,24 +115,9 @@ async fn serve_listener(
     authority: &Arc<Authority>,
     connection_limit: usize,
 ) {
-    let mut tasks = VecDeque::new();
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(ACCEPT_RETRY_INTERVAL).await;
-            continue;
-        };
-        let connection = serve_connection(stream, authority.clone());
-        tasks.push_back(tokio::spawn(timeout(TCP_CONNECTION_LIFETIME, connection)));
-        tasks.retain(|task| !task.is_finished());
-        if tasks.len() > connection_limit
-            && let Some(oldest) = tasks.pop_front()
-        {
-            oldest.abort();
-            let _ = oldest.await;
-        }
-        // The new connection reads its query before a burst of others can displace it.
-        yield_now().await;
-    }
+    let serve_stream = |stream| serve_connection(stream, authority.clone());
+    serve_newest_connections(listener, connection_limit, TCP_CONNECTION_LIFETIME, serve_stream)
+        .await;
 }
 
 /// Serves messages with a length prefix (RFC 1035, section 4.2.2) until any error.

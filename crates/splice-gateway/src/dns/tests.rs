@@ -6,7 +6,7 @@ use std::{
 };
 
 use hickory_proto::{
-    op::{Message, Query, ResponseCode},
+    op::{Edns, Message, Query, ResponseCode},
     rr::{Name, RecordType},
 };
 use proptest::prelude::*;
@@ -56,6 +56,18 @@ fn create_named_authority(urls: &[&str], get_name: impl Fn(usize) -> String) -> 
     authority.apply_delta(&GatewayView { services, ..Default::default() });
     authority.confirm_map(Instant::now() + Duration::from_hours(1));
     authority
+}
+
+#[test]
+fn response_copies_the_dnssec_ok_bit() {
+    for is_set in [false, true] {
+        let mut request = Message::query();
+        request.edns.insert(Edns::new()).set_dnssec_ok(is_set);
+        let bytes =
+            create_empty_authority().answer_query(&request.to_vec().unwrap(), Transport::Udp);
+        let response = Message::from_vec(&bytes.unwrap()).unwrap();
+        assert_eq!(response.edns.unwrap().flags().dnssec_ok, is_set);
+    }
 }
 
 fn set_availability(authority: &Authority, is_available: fn(u8) -> bool) {

@@ -260,7 +260,9 @@ impl QuicDriver {
                 let mut flow_control =
                     FlowControl::new(&mut quic, &self.resources.buffer_pool, now);
                 let is_webtransport = attempt.destination.scheme == Scheme::WebTransport;
-                if is_webtransport {
+                if !self.resources.config.quic.withhold_credit {
+                    flow_control.stop_withholding(&mut quic);
+                } else if is_webtransport {
                     // Streams that precede its request are not read yet.
                     flow_control.release_credit(&mut quic);
                 }

@@ -22,7 +22,7 @@ use super::{
 };
 
 /// RFC 9000 section 14.1.
-const MIN_INITIAL_LEN: usize = 1200;
+pub(super) const MIN_INITIAL_LEN: usize = 1200;
 /// The longest packet number, and the sample for header protection (RFC 9001 section 5.4.2).
 const PROTECTED_PREFIX_LEN: usize = 4 + 16;
 /// Only another server's token makes a header longer. Such an attempt gets its Retry at once.

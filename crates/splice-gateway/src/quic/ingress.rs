@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use quinn_proto::{ConnectionEvent, ConnectionId, DatagramEvent};
+use quinn_proto::{ConnectionEvent, ConnectionId, DatagramEvent, Transmit};
 use splice_io::udp::ReceiveBatch;
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     forwarding::{Envelope, Owner},
     listener::{Listener, Path},
     message::{Hop, Message, OwnedDatagram},
+    negotiation::encode_negotiation,
     packet_pool::PacketHandle,
     resources::QuicResources,
 };
@@ -225,6 +226,18 @@ impl QuicDriver {
 
     fn route_datagram(&mut self, mut datagram: Datagram) {
         let packet = datagram.packet;
+        if let Some(response) = encode_negotiation(packet) {
+            let transmit = Transmit {
+                destination: datagram.path.client_address,
+                src_ip: Some(datagram.path.public_address.ip()),
+                size: response.len(),
+                ecn: None,
+                segment_size: None,
+            };
+            self.send_buffer.clear();
+            self.send_buffer.extend(response);
+            return self.send_transmit(datagram.listener, &transmit);
+        }
         let Some(id) = get_destination_id(packet).filter(|id| id.len() <= MAX_ID_LEN) else {
             return;
         };

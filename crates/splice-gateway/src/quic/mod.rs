@@ -22,6 +22,7 @@ mod initial_keys;
 mod input_limits;
 mod listener;
 mod message;
+mod negotiation;
 mod packet_key;
 mod packet_pool;
 mod pause_recovery;

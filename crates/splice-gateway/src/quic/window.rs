@@ -109,6 +109,12 @@ impl FlowControl {
         }
     }
 
+    /// Grants the whole window for the rest of the connection.
+    pub(super) fn stop_withholding(&mut self, quic: &mut Connection) {
+        self.withheld_credit.is_enabled = false;
+        self.release_credit(quic);
+    }
+
     fn apply_receive_window(&self, quic: &mut Connection) {
         let size = self.receive_window.size - self.withheld_credit.len;
         quic.set_receive_window(VarInt::from_u32(size as u32));

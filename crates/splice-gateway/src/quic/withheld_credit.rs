@@ -28,18 +28,20 @@ pub(super) struct WithheldCredit {
     period_start: Instant,
     period_len: usize,
     blocked_frame_count: u64,
+    /// Without it, no credit is withheld again after the first release.
+    pub(super) is_enabled: bool,
 }
 
 impl WithheldCredit {
     pub(super) fn new(now: Instant) -> Self {
         let len = BASE_WINDOW - INITIAL_CREDIT;
-        Self { len, period_start: now, period_len: 0, blocked_frame_count: 0 }
+        Self { len, period_start: now, period_len: 0, blocked_frame_count: 0, is_enabled: true }
     }
 
     /// Records `read_len` bytes that arrived together. Returns whether [`Self::len`] changed.
     pub(super) fn record_read(&mut self, read_len: usize, now: Instant, rtt: Duration) -> bool {
         self.period_len += read_len;
-        if self.period_len < PERIOD_LEN {
+        if self.period_len < PERIOD_LEN || !self.is_enabled {
             return false;
         }
         let period = (now - self.period_start).mul_f64(PERIOD_LEN as f64 / self.period_len as f64);

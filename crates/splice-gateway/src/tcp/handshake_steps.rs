@@ -19,7 +19,7 @@ use super::{
     proxy_header::{peek_input, read_proxy_header},
     requests::{Progress, READ_LEN},
 };
-use crate::hello::{MAX_HELLO_LEN, PreferredGroup, TlsConfigs, parse_hello};
+use crate::hello::{MAX_HELLO_LEN, PreferredGroup, TlsConfigs, find_alert, parse_hello};
 
 /// What selects a connection's service and TLS configuration.
 pub(super) struct ServiceSelector {
@@ -202,7 +202,10 @@ fn read_hello(
 ) -> io::Result<Step> {
     let mut buffer = [0; MAX_HELLO_LEN];
     let peeked_len = peek_input(&socket, &mut buffer)?;
-    let accepted = parse_hello(&buffer[..peeked_len])?;
+    let accepted = parse_hello(&buffer[..peeked_len]).inspect_err(|error| {
+        // The connection is reset whether or not the write succeeds.
+        let _ = find_alert(error).map(|alert| io::Write::write(&mut &socket, alert));
+    })?;
     // A client that gave up while it waited must not cost a signature.
     if is_closed {
         return Err(io::Error::other("the client closed before the ServerHello"));
