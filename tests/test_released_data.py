@@ -1,7 +1,10 @@
-"""The control disk of each release opens whole."""
+"""The control disk of each release opens whole, but a running node older than 0.4.0 is refused."""
 
+import contextlib
 import json
 import shutil
+import socket
+import ssl
 import tarfile
 from pathlib import Path
 from typing import Any
@@ -43,3 +46,24 @@ def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None
 
 def list_definitions(services: list[dict[str, Any]]) -> list[list[Any]]:
     return [[service[key] for key in DEFINITION_KEYS] for service in services]
+
+
+def test_control_node_names_the_upgrade_path_to_an_older_peer(tmp_path: Path) -> None:
+    """Such a peer has no common protocol but plain HTTP/2."""
+    with run_dev_cluster(tmp_path / "cluster", "--gateways=1", "--hosts=1") as cluster:
+        leader = cluster.get_leader()
+        peer = next(node for node in cluster.control_nodes if node is not leader)
+        peer.kill()
+        directory = Path(peer.config_file).parent
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+        context.set_alpn_protocols(["splice-control/3", "h2"])
+
+        def accept_and_check_log() -> bool:
+            with contextlib.suppress(OSError):
+                listener.accept()[0].close()
+            return "one release at a time to 0.4.0" in Path(leader.log_file).read_text()
+
+        with context.wrap_socket(socket.create_server((peer.ip, 7400)), True) as listener:
+            listener.settimeout(1)
+            wait_until(accept_and_check_log, "the leader's refusal")
