@@ -19,6 +19,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Clients that stayed stalled after a pause](pause-recovery.md)
 - [State copies when addresses are scarce](scarce-addresses.md)
 - [Extending the link and checkpoint formats](wire-versions.md)
+- [Raising a format version only on request](versions-on-request.md)
 
 ## Gateways
 
