@@ -49,7 +49,7 @@ def run_store(cluster: Cluster, name: str, *arguments: str) -> Iterator[StoreCli
 
 @contextlib.contextmanager
 def run_joined_store(
-    cluster: Cluster, token: str, map_address: Callable[[str], str] = str
+    cluster: Cluster, token: str, map_address: Callable[[str], str] = str, **variables: str
 ) -> Iterator[subprocess.Popen[bytes]]:
     """Run the store with a join token. `map_address` replaces each control node's address."""
     config_file = Path(cluster.operator_config)
@@ -60,7 +60,7 @@ def run_joined_store(
         "SPLICE_CA_FILE": str(config_file.parent / config["credentials"]["ca_file"]),
         "SPLICE_PRIVATE_ADDRESS": "127.0.0.1:0",
     }
-    with subprocess.Popen([STORE_BINARY], env=environment) as process:
+    with subprocess.Popen([STORE_BINARY], env=environment | variables) as process:
         try:
             yield process
         finally:

@@ -1,4 +1,4 @@
-"""What `agent --stop-instances` signals, and what its exit status says."""
+"""When `agent --stop-instances` sends signals, and what its exit status says."""
 
 import contextlib
 import os
@@ -6,22 +6,20 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
-
-
-def create_service(cluster: Cluster, name: str, *arguments: str) -> int:
-    port = cluster.allocate_port()
-    listen = f"--listen=tcp://0.0.0.0:{port}"
-    cluster.run_command("service", "create", name, listen, "--host=host-1", *arguments)
-    return port
-
-
-def build_stop_arguments(cluster: Cluster, host: str) -> list[str]:
-    return ["agent", f"--config={cluster.get_node(host).config_file}", "--stop-instances"]
+from cluster import LEDGER_COMMAND, SPLICE_BINARY, run_dev_cluster, run_splice, wait_until
+from shutdowns import (
+    build_counter_command,
+    build_stop_arguments,
+    connect_counter,
+    count_signals,
+    create_service,
+    wrap_ledger,
+)
 
 
 def test_exit_status_names_the_lost_services(tmp_path: Path) -> None:
@@ -63,7 +61,7 @@ def test_repeated_command_sends_no_second_signal(tmp_path: Path) -> None:
         cluster.run_command("host", "cordon", "host-2")
         command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
         with subprocess.Popen(command) as first:
-            wait_until(lambda: cluster.run_json("moves", "list"), "the holder's request")
+            wait_until(lambda: count_signals(cluster), "the first signal")
             first.kill()
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as second:
             assert second.stderr
@@ -74,19 +72,34 @@ def test_repeated_command_sends_no_second_signal(tmp_path: Path) -> None:
         assert (second.returncode, service["generation"]) == (0, 1)
 
 
-def test_no_holder_gets_its_signal_before_a_move_can_start(tmp_path: Path) -> None:
+def test_no_holder_gets_a_signal_while_moves_proceed(tmp_path: Path) -> None:
     gate_file = tmp_path / "gate"
-    script = f'while [ -e {gate_file} ]; do sleep 0.1; done; exec "$@"'
+    command = wrap_ledger(f"while [ -e {gate_file} ]; do sleep 0.1; done")
     with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
         for index in range(12):
-            command = ["sh", "-c", script, "sh", *LEDGER_COMMAND]
             create_service(cluster, f"room-{index}", "--", *command)
         gate_file.touch()
         with subprocess.Popen([SPLICE_BINARY, *build_stop_arguments(cluster, "host-1")]) as stop:
             wait_until(lambda: len(cluster.run_json("moves", "list")) >= 8, "the first requests")
-            request_count = len(cluster.run_json("moves", "list"))
+            # A holder that nothing can move gets its signal after 10 s.
+            time.sleep(12)
+            target_count = sum(bool(move["target"]) for move in cluster.run_json("moves", "list"))
+            signal_count = count_signals(cluster)
             gate_file.unlink()
-        assert (request_count, stop.returncode) == (8, 0)
+        assert (target_count, signal_count, stop.returncode) == (8, 0, 0)
+
+
+def test_holder_is_stopped_and_named_within_the_timeout(tmp_path: Path) -> None:
+    gate_file = tmp_path / "gate"
+    command = wrap_ledger(f"while [ -e {gate_file} ]; do sleep 0.1; done")
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        create_service(cluster, "room", "--", *command)
+        gate_file.touch()
+        arguments = build_stop_arguments(cluster, "host-1")
+        result = run_splice(*arguments, "--timeout-s=16", check=False)
+        assert "did not move, and have lost their state and connections: room\n" in result.stderr
+        # Without the deadline, a second attempt would have begun after 30 s.
+        assert [move["attempt_count"] for move in cluster.run_json("moves", "list")] == [1]
 
 
 def test_exit_status_names_a_hung_holder_that_was_killed(tmp_path: Path) -> None:
@@ -109,7 +122,7 @@ def test_exit_status_names_a_hung_holder_that_was_killed(tmp_path: Path) -> None
             assert "lost their state and connections: hung" in stop.communicate()[1]
 
 
-def test_sources_that_redirect_a_dead_gateway_delay_no_signal(tmp_path: Path) -> None:
+def test_sources_that_redirect_a_dead_gateway_delay_no_move(tmp_path: Path) -> None:
     with (
         run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster,
         contextlib.ExitStack() as stack,
@@ -122,15 +135,16 @@ def test_sources_that_redirect_a_dead_gateway_delay_no_signal(tmp_path: Path) ->
             assert client.recv(1)
         gateway.kill()
         command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
-        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
-        directory = Path(cluster.get_node("host-1").data_directory)
+        stop = stack.enter_context(subprocess.Popen(command))
+        stack.callback(stop.kill)
 
-        def count_signals() -> int:
-            return len(list(directory.glob("*/*/reports/termination")))
+        def have_all_moved() -> bool:
+            services = cluster.run_json("service", "list")
+            return all(service["holder"]["host"] == "host-2" for service in services)
 
-        wait_until(lambda: count_signals() >= 8, "the first signals")
-        # After 22 s without progress, the command signals every instance anyway.
-        wait_until(lambda: count_signals() == 9, "the last signal", timeout_s=21)
+        # The sources redirect for 25 s.
+        wait_until(have_all_moved, "the last move", timeout_s=21)
+        assert stop.wait(60) == 0
 
 
 def test_exit_status_names_a_holder_that_died_before_its_signal(tmp_path: Path) -> None:
@@ -145,24 +159,34 @@ def test_exit_status_names_a_holder_that_died_before_its_signal(tmp_path: Path) 
         command = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as stop:
             wait_until(lambda: len(cluster.run_json("moves", "list")) >= 8, "the first requests")
-            name = min(pids.keys() - {it["service"] for it in cluster.run_json("moves", "list")})
+            name = min(pids)
             os.kill(pids[name], signal.SIGKILL)
             gate_file.unlink()
             assert f"lost their state and connections: {name}\n" in stop.communicate()[1]
         assert stop.returncode == 1
 
 
-def test_exit_status_names_a_holder_that_fails_over(tmp_path: Path) -> None:
-    """The holder cannot tell whether the replica's `restore` succeeds."""
+@pytest.mark.parametrize("can_restore", [True, False])
+def test_exit_status_tells_whether_a_failover_lost_the_state(
+    tmp_path: Path, can_restore: bool
+) -> None:
     outage_file = tmp_path / "outage"
-    command = ["sh", "-c", f'[ ! -e {outage_file} ] && exec "$@"', "sh", *LEDGER_COMMAND]
+    script = f'[ ! -e {outage_file} ] && exec "$@"'
+    command = ["sh", "-c", script, "sh", *build_counter_command(tmp_path)]
     with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
-        create_service(cluster, "room", "--replicas=1", "--", *command)
-        outage_file.touch()
-        arguments = [str(SPLICE_BINARY), *build_stop_arguments(cluster, "host-1")]
-        stop = subprocess.run(arguments, capture_output=True, text=True)
-        assert "lost their state and connections: room" in stop.stderr
-        assert stop.returncode == 1
+        port = create_service(cluster, "room", "--replicas=1", "--", *command)
+        with connect_counter(cluster, port) as check_reply:
+            outage_file.touch()
+            if not can_restore:
+                (tmp_path / "host-2.fault").touch()
+            stop = run_splice(*build_stop_arguments(cluster, "host-1"), check=can_restore)
+            if can_restore:
+                check_reply()
+            else:
+                assert (
+                    "did not move, and have lost their state and connections: room" in stop.stderr
+                )
+                assert stop.returncode == 1
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

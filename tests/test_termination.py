@@ -151,3 +151,24 @@ def test_standby_that_is_terminated_during_its_join_frees_the_move(
                 assert holder.wait(TIMEOUT_S) == 0
                 assert client.call("verify") == "ok"
                 assert client.pid == new_standby.pid
+
+
+def test_standby_is_ready_only_once_control_has_answered(cluster: Cluster, tmp_path: Path) -> None:
+    name, port = "ready-standby", cluster.allocate_port()
+    cluster.run_command("service", "create", name, "--external", f"--listen=ws://0.0.0.0:{port}")
+    token = cluster.run_json("service", "token", name)["token"]
+    files = [tmp_path / role for role in ("unconnected", "holder", "standby")]
+    files[0].touch()
+    with socket.create_server(("127.0.0.1", 0)) as silent_listener:
+        silent_address = f"127.0.0.1:{silent_listener.getsockname()[1]}"
+        with (
+            run_joined_store(
+                cluster, token, lambda _: silent_address, SPLICE_READY_FILE=str(files[0])
+            ),
+            run_joined_store(cluster, token, SPLICE_READY_FILE=str(files[1])),
+            run_joined_store(cluster, token, SPLICE_READY_FILE=str(files[2])),
+        ):
+            silent_listener.settimeout(TIMEOUT_S)
+            with silent_listener.accept()[0]:
+                wait_until(lambda: files[1].exists() and files[2].exists(), "the ready files")
+                assert not files[0].exists()

@@ -33,7 +33,13 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
+          # An update and the disruption budget count a pod only once control has answered its join.
+          readinessProbe:
+            exec: { command: [test, -e, /run/splice/ready] }
+            periodSeconds: 2
           env:
+            - name: SPLICE_READY_FILE
+              value: /run/splice/ready
             - name: POD_IP
               valueFrom:
                 fieldRef: { fieldPath: status.podIP }
@@ -48,7 +54,10 @@ spec:
                 secretKeyRef: { name: chat-splice, key: token }
           volumeMounts:
             - { name: splice, mountPath: /etc/splice, readOnly: true }
+            - { name: readiness, mountPath: /run/splice }
       volumes:
+        - name: readiness
+          emptyDir: {}
         - name: splice
           secret:
             secretName: chat-splice

@@ -64,6 +64,7 @@ pub(crate) async fn run(
         logs: Logs::new(&config, &directory),
         metrics: Metrics::default(),
         programs: Default::default(),
+        final_saves: Default::default(),
         reporter: client.spawn_reporter(path::AGENT_REPORTS),
         working_directories: WorkingDirectories::new(directory.services_path()),
         retired_instances: Default::default(),

@@ -1,5 +1,7 @@
 //! The `splice agent` command.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use splice_identity::{Credentials, Role};
 use splice_node::{NodeArguments, ReloadSignal, ShutdownSignal};
@@ -14,9 +16,12 @@ const BLOCKING_THREAD_COUNT: usize = 8;
 pub struct AgentArguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// Run no agent. Send SIGTERM to this host's instances, and wait until they have moved or exited.
+    /// Run no agent. Move this host's services away, and wait until its instances have exited.
     #[arg(long, conflicts_with = "check")]
     stop_instances: bool,
+    /// The time that --stop-instances has in all. Near its end, moves are forced and holders stop.
+    #[arg(long, value_name = "S", default_value_t = 600, requires = "stop_instances", value_parser = clap::value_parser!(u32).range(4..))]
+    timeout_s: u32,
 }
 
 /// Runs an agent until SIGTERM or SIGINT. Its instances keep running afterwards.
@@ -24,7 +29,9 @@ pub fn run_agent(arguments: AgentArguments) -> Result<()> {
     splice_node::run_with_queued_logging(arguments.node.log_format, |_| load_and_run(arguments))
 }
 
-fn load_and_run(AgentArguments { node: arguments, stop_instances }: AgentArguments) -> Result<()> {
+fn load_and_run(
+    AgentArguments { node: arguments, stop_instances, timeout_s }: AgentArguments,
+) -> Result<()> {
     let config: Config = splice_node::load_config(&arguments.config)?;
     ensure!(!config.control_addresses.is_empty(), "control_addresses is empty");
     if let Some(domain) = &config.failure_domain {
@@ -41,7 +48,8 @@ fn load_and_run(AgentArguments { node: arguments, stop_instances }: AgentArgumen
         .enable_all()
         .build()?;
     if stop_instances {
-        return runtime.block_on(shutdown::stop_instances(&config));
+        let timeout = Duration::from_secs(timeout_s.into());
+        return runtime.block_on(shutdown::stop_instances(&config, &credentials, timeout));
     }
     runtime.block_on(async {
         let mut shutdown = ShutdownSignal::install()?;

@@ -93,6 +93,7 @@ impl Supervisor {
                 }
             },
         };
+        self.host.final_saves.end_save(self.instance_id);
         tracing::info!(reason = strip_process_output(&reason), "the instance ended");
         self.host.addresses.remove_all_addresses(self.instance_id).await;
         if self.has_service_finished() {
@@ -128,7 +129,11 @@ impl Supervisor {
         let started_at = Instant::now();
         let stop =
             wait_for_directive(self.assignment.clone(), |directive| directive != Directive::Run);
-        let launch_request = self.host.launcher.fetch_launch_file(self.instance_id);
+        let launch_request = async {
+            let launch_file = self.host.launcher.fetch_launch_file(self.instance_id).await?;
+            self.host.final_saves.wait_for_saves(launch_file.launch.service_id).await;
+            anyhow::Ok(launch_file)
+        };
         let launch_file = tokio::select! {
             biased;
             () = stop => return Ok(None),
@@ -273,7 +278,9 @@ async fn enforce_directive(
     process: &Process,
 ) {
     wait_for_directive(assignment.clone(), |directive| directive != Directive::Run).await;
-    crate::shutdown::record_departure(&host.directory, assignment.borrow().instance_id);
+    let AgentInstance { instance_id, service_id, .. } = *assignment.borrow();
+    let directory = host.directory.instance_path(instance_id);
+    let save_timeout = host.final_saves.begin_save(instance_id, service_id, &directory);
     let retire_timeout = async {
         loop {
             sleep(Duration::from_millis(host.get_config().retire_timeout_ms)).await;
@@ -289,7 +296,7 @@ async fn enforce_directive(
         }
     }
     process.terminate_group();
-    sleep(Duration::from_millis(host.get_config().stop_timeout_ms)).await;
+    sleep(save_timeout + Duration::from_millis(host.get_config().stop_timeout_ms)).await;
     process.kill_group();
     pending().await
 }

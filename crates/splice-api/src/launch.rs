@@ -21,6 +21,9 @@ pub const TERMINATION_FILE_PATH: &str = "reports/termination";
 /// This file in [`REPORT_DIRECTORY_NAME`] has a length while the instance's exit may lose its
 /// service's state.
 pub const ONLY_COPY_FILE_PATH: &str = "reports/only-copy";
+/// An instance that saves its state when it stops creates this file in [`REPORT_DIRECTORY_NAME`].
+/// Its length is the time that this may take, in milliseconds.
+pub const SAVE_TIMEOUT_FILE_PATH: &str = "reports/save-timeout";
 /// How long a holder without an agent waits for its move after SIGTERM, unless its options say
 /// otherwise. It fits into the 30 s after which Kubernetes sends SIGKILL.
 pub const DEFAULT_TERMINATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(25);

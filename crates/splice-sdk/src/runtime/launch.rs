@@ -29,6 +29,8 @@ use super::{
 };
 
 const JOIN_TOKEN_VARIABLE: &str = "SPLICE_JOIN_TOKEN";
+/// Names a file that exists once control has accepted the join token, for a readiness probe.
+const READY_FILE_VARIABLE: &str = "SPLICE_READY_FILE";
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a standby waits after SIGTERM for the answer to a join that control may have committed.
 const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -102,6 +104,8 @@ fn read_launch_file(path: &Path) -> crate::Result<LaunchFile> {
 }
 
 async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, RunError> {
+    // A volume may keep the file of an earlier process.
+    let _ = env::var_os(READY_FILE_VARIABLE).map(fs::remove_file);
     let (names, control_addresses) =
         parse_variable("SPLICE_CONTROL_ADDRESSES", None, resolve_addresses)?;
     let (ca_file, ca_certificate_pem) = parse_variable("SPLICE_CA_FILE", None, |path| {
@@ -160,8 +164,17 @@ async fn repeat_join(
         let mut answer = pin!(call.send_until_served());
         tokio::select! {
             result = &mut answer => match result {
-                Err(error) if error.code() == Some(ErrorCode::NoVacancy) => call_index += 1,
-                result => return Ok((result?, false)),
+                Err(error) if error.code() == Some(ErrorCode::NoVacancy) => {
+                    if call_index == 0 {
+                        create_ready_file()?;
+                    }
+                    call_index += 1;
+                }
+                result => {
+                    let response = result?;
+                    create_ready_file()?;
+                    return Ok((response, false));
+                }
             },
             Some(latest) = changes.recv() => {
                 endpoints.current = latest;
@@ -180,6 +193,12 @@ async fn repeat_join(
         }
     }
     Err("SIGTERM arrived first".into())
+}
+
+fn create_ready_file() -> crate::Result {
+    let Some(path) = env::var_os(READY_FILE_VARIABLE) else { return Ok(()) };
+    fs::write(&path, "")
+        .map_err(|error| format!("cannot create {READY_FILE_VARIABLE}={path:?}: {error}").into())
 }
 
 fn parse_variable<T, E: Display>(

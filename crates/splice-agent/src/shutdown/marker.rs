@@ -1,0 +1,37 @@
+//! The file by which a running agent learns of `--stop-instances`, and tells control in heartbeats.
+
+use std::{
+    fs::{self, File},
+    io,
+    time::{Duration, SystemTime},
+};
+
+use crate::directory::DataDirectory;
+
+/// Control avoids the host for this long after `stop_instances` has ended, or until the agent restarts.
+const POWER_OFF_PERIOD: Duration = Duration::from_secs(300);
+
+/// Returns whether `stop_instances` is running.
+pub(crate) fn is_stopping_instances(directory: &DataDirectory) -> bool {
+    File::open(directory.get_shutdown_marker_path())
+        .is_ok_and(|marker| marker.try_lock_shared().is_err())
+}
+
+pub(crate) fn expects_power_off(directory: &DataDirectory) -> bool {
+    let time = fs::metadata(directory.get_shutdown_marker_path()).and_then(|it| it.modified());
+    time.is_ok_and(|time| time.elapsed().unwrap_or_else(|it| it.duration()) < POWER_OFF_PERIOD)
+}
+
+/// Ends the effect of a finished `stop_instances`.
+pub(crate) fn remove_marker(directory: &DataDirectory) {
+    if !is_stopping_instances(directory) {
+        let _ = fs::remove_file(directory.get_shutdown_marker_path());
+    }
+}
+
+pub(super) fn lock_marker(directory: &DataDirectory) -> io::Result<File> {
+    let marker = File::create(directory.get_shutdown_marker_path())?;
+    marker.lock()?;
+    marker.set_modified(SystemTime::now())?;
+    Ok(marker)
+}
