@@ -237,10 +237,10 @@ class Cluster:
 
 @contextlib.contextmanager
 def run_dev_cluster(
-    directory: Path, *options: str, binary: str = SPLICE_BINARY
+    directory: Path, *options: str, binary: str = SPLICE_BINARY, prefix: Iterable[str] = ()
 ) -> Iterator[Cluster]:
-    """Run `splice dev` with `options` for the duration of the context."""
-    process = subprocess.Popen([binary, "dev", "--directory", directory, *options])
+    """Run `splice dev` with `options` for the duration of the context, behind `prefix`."""
+    process = subprocess.Popen([*prefix, binary, "dev", "--directory", directory, *options])
 
     def is_ready() -> bool:
         assert process.poll() is None, f"splice dev exited with status {process.returncode}"

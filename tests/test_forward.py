@@ -17,6 +17,7 @@ from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster, run_splice, wait_until
+from forwarded_server import NO_NAMESPACES, find_server_pid
 from named_http_client import read_response
 from payload import generate_payload
 from quic_client import QuicClient
@@ -70,7 +71,7 @@ listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
 while True:
     with listener.accept()[0] as client:
         if client.recv(4096):
-            head = f"HTTP/1.1 200 OK\\r\\n{sys.argv[1]}\\r\\nPid: {os.getpid()}\\r\\n\\r\\n"
+            head = f"HTTP/1.1 200 OK\\r\\n{sys.argv[1]}\\r\\n\\r\\n"
             client.sendall(head.encode())
             signal.sigwait([signal.SIGUSR1])
             linger = struct.pack("ii", int(sys.argv[2]), 0)
@@ -92,9 +93,16 @@ require("net").createServer((it) => it.on("error", () => {}).pipe(it)).listen(pr
 
 
 def create_forwarded_service(
-    cluster: Cluster, name: str, scheme: str, command: list[str], *options: str
+    cluster: Cluster,
+    name: str,
+    scheme: str,
+    command: list[str],
+    *options: str,
+    has_namespaces: bool = True,
 ) -> tuple[str, int]:
     command = wrap_in_sidecar(command, "--forward=localhost:0", *options)
+    if not has_namespaces:
+        command = ["env", NO_NAMESPACES, *command]
     return cluster.gateways[0].public_ip, cluster.create_service(name, scheme, command=command)[
         scheme
     ]
@@ -134,9 +142,9 @@ def test_node_ws_keeps_its_compressed_connection(cluster: Cluster) -> None:
 
 
 @pytest.mark.skipif(not shutil.which("redis-server"), reason="needs redis-server")
-def test_redis_is_readdressed_and_moves_only_by_force(cluster: Cluster) -> None:
+def test_redis_without_namespaces_is_readdressed_and_moves_only_by_force(cluster: Cluster) -> None:
     command = ["redis-server", "--bind", "127.0.0.1", "--port", "{port}", "--save", ""]
-    address = create_forwarded_service(cluster, "redis", "tcp", command)
+    address = create_forwarded_service(cluster, "redis", "tcp", command, has_namespaces=False)
     with socket.create_connection(address, TIMEOUT_S) as client, ThreadPoolExecutor() as executor:
         replies, counts = client.makefile("rb"), itertools.count(1)
 
@@ -198,7 +206,8 @@ def test_quic_upload_outlives_the_close_of_its_connection(cluster: Cluster, tmp_
 
 
 def test_no_byte_reaches_the_next_owner_of_the_port(cluster: Cluster) -> None:
-    address = create_scripted_server(cluster, "port-reuse")
+    command = [sys.executable, "-c", SCRIPTED_SERVER]
+    address = create_forwarded_service(cluster, "port-reuse", "tcp", command, has_namespaces=False)
     port = int(exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"Q"))
     with (
         socket.create_server(("127.0.0.1", port)) as next_owner,
@@ -211,10 +220,25 @@ def test_no_byte_reaches_the_next_owner_of_the_port(cluster: Cluster) -> None:
             relayed.recv(1)
 
 
+def test_host_listener_on_the_port_gets_no_connection(cluster: Cluster) -> None:
+    address = create_scripted_server(cluster, "own-network")
+    port = int(exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"Q"))
+    with socket.create_server(("127.0.0.1", port)) as other:
+        with pytest.raises(OSError, match=r"reset|Broken pipe|not connected"):
+            exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"private")
+        other.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            other.accept()
+
+
 def test_port_of_another_process_fails_the_start() -> None:
     with socket.create_server(("127.0.0.1", 0)) as other:
         forward = f"--forward=127.0.0.1:{other.getsockname()[1]}"
-        result = run_splice("sidecar", forward, "--", "sleep", "60", check=False)
+        result = run_splice(
+            *("sidecar", forward, "--", "sleep", "60"),
+            check=False,
+            environment={"SPLICE_NAMESPACES": "off"},
+        )
     assert "outside the service" in result.stderr
 
 
@@ -250,7 +274,8 @@ def test_lost_upload_is_reset_after_an_early_success_status(cluster: Cluster) ->
     address = create_forwarded_service(cluster, "ingest", "ws", command)
     with socket.create_connection(address, TIMEOUT_S) as client:
         client.sendall(b"PUT / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n")
-        os.kill(int(client.recv(4096).split()[-1]), signal.SIGUSR1)
+        assert client.recv(4096)
+        os.kill(find_server_pid(cluster, "ingest"), signal.SIGUSR1)
         with pytest.raises(ConnectionResetError):
             client.recv(1)
 
@@ -260,10 +285,10 @@ def test_truncated_response_is_reset_after_a_chunk_probe(cluster: Cluster) -> No
     address = create_forwarded_service(cluster, "truncating", "ws", command)
     with socket.create_connection(address, TIMEOUT_S) as client:
         client.sendall(b"GET / HTTP/1.1\r\n\r\n")
-        server_pid = int(client.recv(4096).split()[-1])
+        assert client.recv(4096)
         client.shutdown(socket.SHUT_WR)
         assert client.recv(1) == b"0"
-        os.kill(server_pid, signal.SIGUSR1)
+        os.kill(find_server_pid(cluster, "truncating"), signal.SIGUSR1)
         with pytest.raises(ConnectionResetError):
             client.recv(1)
 

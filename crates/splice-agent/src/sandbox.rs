@@ -30,7 +30,7 @@ impl Sandbox {
     /// Fails if the kernel does not enforce Landlock.
     pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
         let sandbox = Self { protected_paths };
-        sandbox.resolve_paths()?.build_ruleset(&[])?;
+        sandbox.resolve_paths()?.build_ruleset(&[], None)?;
         let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
         if ruleset.handle_access(AccessFs::Refer).is_err() {
             tracing::warn!(
@@ -55,7 +55,12 @@ impl Sandbox {
     }
 
     /// Returns a ruleset that withholds the protected paths, except `own_paths` below them.
-    pub fn build_ruleset(&self, own_paths: &[&PathBuf]) -> Result<OwnedFd> {
+    /// `proc_directory` is a new mount of `/proc`, which the rule for the host's does not cover.
+    pub fn build_ruleset(
+        &self,
+        own_paths: &[&PathBuf],
+        proc_directory: Option<OwnedFd>,
+    ) -> Result<OwnedFd> {
         // Listing stays allowed, or no instance could list `/`.
         let access: BitFlags<_> = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile;
         let mut ruleset =
@@ -67,6 +72,9 @@ impl Sandbox {
             if let Ok(descriptor) = rustix::fs::open(path, flags, Mode::empty()) {
                 ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
             }
+        }
+        if let Some(descriptor) = proc_directory {
+            ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
         }
         Option::from(ruleset).context(
             "isolate_instances needs a kernel with Landlock enabled: add `landlock` to the `lsm` \

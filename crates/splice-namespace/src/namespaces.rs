@@ -39,7 +39,7 @@ pub struct Namespaces {
     offer: Offer,
     init: Channel,
     init_pidfd: OwnedFd,
-    spawner: Child,
+    spawner: Mutex<Child>,
     sockets: SocketFactory,
 }
 
@@ -78,7 +78,7 @@ impl Namespaces {
             .and_then(|()| channel.receive_reply());
         let client = SpawnerClient { channel, unused_sockets: HashMap::new() };
         let sockets = SocketFactory { spawner: Arc::new(client.into()), has_ipv6: false };
-        let mut namespaces = Self { offer, init, init_pidfd, spawner, sockets };
+        let mut namespaces = Self { offer, init, init_pidfd, spawner: spawner.into(), sockets };
         namespaces.sockets.has_ipv6 = reply?.0;
         Ok(namespaces)
     }
@@ -133,13 +133,13 @@ impl Namespaces {
     }
 
     /// Kills every process in the namespaces, and waits for their end.
-    pub fn kill_processes(&mut self) {
+    pub fn kill_processes(&self) {
         let _ = self.init.0.shutdown(Shutdown::Both);
         let _ = self.sockets.spawner.lock().channel.0.shutdown(Shutdown::Both);
         if wait_for_exit(&self.init_pidfd, EXIT_TIMEOUT) {
             // This fails if another process has prepared the namespaces.
             let _ = waitid(WaitId::PidFd(self.init_pidfd.as_fd()), WaitIdOptions::EXITED);
-            let _ = self.spawner.wait();
+            let _ = self.spawner.lock().wait();
         }
     }
 }
@@ -163,7 +163,8 @@ impl SocketFactory {
         protocol: Option<Protocol>,
     ) -> io::Result<Socket> {
         let is_tcp = kind == Type::STREAM && domain != Domain::UNIX;
-        let kind = (domain.into(), kind.into(), protocol.map_or(0, i32::from));
+        let protocol = protocol.filter(|&it| it != Protocol::TCP).map_or(0, i32::from);
+        let kind = (domain.into(), kind.into(), protocol);
         let mut client = self.spawner.lock();
         if let Some(socket) = client.unused_sockets.get_mut(&kind).and_then(Vec::pop) {
             return Ok(socket.into());

@@ -1,29 +1,22 @@
 //! The `splice sidecar` command.
 
-use std::{
-    net::{SocketAddr, ToSocketAddrs},
-    time::Duration,
-};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use splice_node::LogFormat;
 use splice_sdk::{Options, Runtime};
 
-use crate::{bridge::Bridge, child::ChildArguments, forward::Forwarder};
-
-const FORWARD_REFUSAL: &str = "an unmodified server cannot hand over its connections; \
-                               readdress it, or force the move, which resets them";
+use crate::{
+    bridge::Bridge,
+    child::ChildArguments,
+    forward::{ForwardArguments, Forwarder},
+};
 
 /// The arguments of `splice sidecar`.
 #[derive(Debug, clap::Args)]
 pub struct SidecarArguments {
-    /// Relay each stream to this TCP address, on which COMMAND listens. With port 0, the sidecar
-    /// picks one. COMMAND gets the port as $PORT, and in place of {port} in its arguments.
-    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
-    forward: Option<SocketAddr>,
-    /// Start each relayed connection with a PROXY protocol v2 header.
-    #[arg(long, requires = "forward")]
-    proxy_protocol: bool,
+    #[command(flatten)]
+    forward: ForwardArguments,
     /// A WebSocket subprotocol to accept. Repeat it in order of preference.
     #[arg(long = "subprotocol", value_name = "NAME", conflicts_with = "forward")]
     subprotocols: Vec<String>,
@@ -67,11 +60,6 @@ fn serve_instance(arguments: SidecarArguments) -> Result<()> {
         termination_timeout: Duration::from_millis(arguments.termination_timeout_ms.into()),
         finish_timeout: Duration::from_millis(arguments.finish_timeout_ms.into()),
         memory_budget_bytes: arguments.memory_budget_bytes,
-        raw_websocket: arguments.forward.is_some(),
-        replica_refusal: arguments
-            .forward
-            .map(|_| "an unmodified server takes no checkpoints".into()),
-        move_refusal: arguments.forward.map(|_| FORWARD_REFUSAL.into()),
         ..Options::default()
     };
     let override_limits = |options: Options| Options {
@@ -81,10 +69,8 @@ fn serve_instance(arguments: SidecarArguments) -> Result<()> {
         backlog_limit_bytes: arguments.backlog_limit_bytes.unwrap_or(options.backlog_limit_bytes),
         ..options
     };
-    if let Some(address) = arguments.forward {
-        // Replies come on many sockets, and would wait for a whole further interval.
-        options.max_batching_delay = Duration::ZERO;
-        let forwarder = Forwarder::start(arguments.child, address, arguments.proxy_protocol)?;
+    if arguments.forward.is_enabled() {
+        let forwarder = Forwarder::start(arguments.child, arguments.forward, &mut options)?;
         return Ok(Runtime::new(override_limits(options))?.run(forwarder)?);
     }
     let (bridge, options) = Bridge::start(arguments.child, arguments.subprotocols, |hello| {
@@ -92,9 +78,4 @@ fn serve_instance(arguments: SidecarArguments) -> Result<()> {
         override_limits(options)
     })?;
     Ok(Runtime::new(options)?.run(bridge)?)
-}
-
-/// Prefers IPv4, because a server that is told `localhost` most often listens there.
-fn resolve_address(text: &str) -> Result<SocketAddr> {
-    text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
 }

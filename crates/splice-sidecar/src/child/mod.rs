@@ -1,19 +1,22 @@
 //! The sidecar's child process.
 
 mod descendants;
+mod isolation;
 
 use std::{
     env,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::{AsFd, BorrowedFd, OwnedFd},
         unix::process::ExitStatusExt,
     },
     process::{ChildStdin, Command, ExitStatus},
+    rc::Rc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 pub(crate) use descendants::is_descendant;
+pub(crate) use isolation::{create_program_options, open_namespaces};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
@@ -22,6 +25,7 @@ use rustix::{
         test_kill_process_group, wait,
     },
 };
+use splice_namespace::{NamespaceProcess, Namespaces, SpawnOptions};
 use splice_sdk::{Context, StopReason};
 
 /// The key of `handle_io` that reports the child's exit.
@@ -67,7 +71,7 @@ pub(crate) struct Child {
     /// Also the id of the child's process group.
     pid: Pid,
     pidfd: OwnedFd,
-    _watchdog_input: Option<ChildStdin>,
+    supervision: Supervision,
     /// Set once the child is reaped, after which `pid` may belong to another process.
     exit_status: Option<ExitStatus>,
     start_time: Instant,
@@ -76,6 +80,12 @@ pub(crate) struct Child {
     exit_request: Option<(Instant, Duration)>,
     is_group_terminated: bool,
     has_awaited_status: bool,
+}
+
+/// What ends the child's descendants, also if the sidecar is killed.
+enum Supervision {
+    Watchdog { _input: Option<ChildStdin> },
+    Init(Rc<Namespaces>, NamespaceProcess),
 }
 
 impl Child {
@@ -88,10 +98,53 @@ impl Child {
         }
         let pid = descendants::spawn_group_leader(command.args(rest).env(name, value))
             .with_context(|| format!("cannot run {program:?}"))?;
+        Self::new(
+            arguments,
+            pid,
+            Supervision::Watchdog { _input: descendants::spawn_watchdog(pid) },
+        )
+    }
+
+    /// Like [`Self::spawn`], in `namespaces`. The image engine gets the process through `channel`.
+    pub fn spawn_in_namespaces(
+        arguments: ChildArguments,
+        variable: (&str, &str),
+        namespaces: Rc<Namespaces>,
+        channel: Option<BorrowedFd<'_>>,
+    ) -> Result<Self> {
+        let options = isolation::create_spawn_options(&namespaces, &arguments.command, variable)?;
+        let process = namespaces.spawn_process(options, channel)?;
+        process
+            .wait_for_exec()
+            .with_context(|| format!("cannot run {:?}", arguments.command[0]))?;
+        Self::new(arguments, process.pid, Supervision::Init(namespaces, process))
+    }
+
+    /// Starts the process that the image engine turns into the restored child.
+    pub fn spawn_skeleton(
+        arguments: ChildArguments,
+        namespaces: Rc<Namespaces>,
+        pid: i32,
+        clock_offsets_ns: [i64; 2],
+        channel: BorrowedFd<'_>,
+    ) -> Result<Self> {
+        let options = SpawnOptions {
+            command: vec!["/proc/self/exe".into()],
+            environment: Vec::new(),
+            working_directory: "/".into(),
+            pid,
+            clock_offsets_ns,
+            is_skeleton: true,
+        };
+        let process = namespaces.spawn_process(options, Some(channel))?;
+        Self::new(arguments, process.pid, Supervision::Init(namespaces, process))
+    }
+
+    fn new(arguments: ChildArguments, pid: Pid, supervision: Supervision) -> Result<Self> {
         Ok(Self {
             arguments,
             pid,
-            _watchdog_input: descendants::spawn_watchdog(pid),
+            supervision,
             pidfd: pidfd_open(pid, PidfdFlags::empty())?,
             exit_status: None,
             start_time: Instant::now(),
@@ -113,21 +166,27 @@ impl Child {
         action: &str,
         mut attempt: impl FnMut() -> Result<Option<T>>,
     ) -> Result<T> {
-        let has_agent = env::var_os(LAUNCH_FILE_VARIABLE).is_some();
-        let default_ms = if has_agent { u64::MAX } else { DEFAULT_START_TIMEOUT_MS };
-        let timeout = Duration::from_millis(self.arguments.start_timeout_ms.unwrap_or(default_ms));
         loop {
             if let Some(value) = attempt()? {
                 return Ok(value);
             }
-            self.ensure_running()?;
-            ensure!(
-                self.start_time.elapsed() < timeout,
-                "{:?} did not {action} within {timeout:?}",
-                self.arguments.command[0]
-            );
+            self.check_start(action)?;
             self.wait_for_exit(POLL_INTERVAL);
         }
+    }
+
+    /// Fails if the child has exited, or has run out of time for `action`.
+    pub fn check_start(&mut self, action: &str) -> Result<()> {
+        let has_agent = env::var_os(LAUNCH_FILE_VARIABLE).is_some();
+        let default_ms = if has_agent { u64::MAX } else { DEFAULT_START_TIMEOUT_MS };
+        let timeout = Duration::from_millis(self.arguments.start_timeout_ms.unwrap_or(default_ms));
+        self.ensure_running()?;
+        ensure!(
+            self.start_time.elapsed() < timeout,
+            "{:?} did not {action} within {timeout:?}",
+            self.arguments.command[0]
+        );
+        Ok(())
     }
 
     /// Has the event loop call `handle_io` with [`EXIT_KEY`] when the child exits.
@@ -200,10 +259,21 @@ impl Child {
                 self.reap_children();
             }
         }
-        descendants::kill_descendants();
+        match &self.supervision {
+            Supervision::Watchdog { .. } => descendants::kill_descendants(),
+            Supervision::Init(namespaces, _) => namespaces.kill_processes(),
+        }
     }
 
     fn reap_children(&mut self) {
+        if let Supervision::Init(namespaces, process) = &self.supervision {
+            if self.exit_status.is_none() {
+                // Without the helper that is its parent, the child was killed with its namespaces.
+                let killed = ExitStatus::from_raw(Signal::KILL.as_raw());
+                self.exit_status = namespaces.reap_process(process).unwrap_or(Some(killed));
+            }
+            return;
+        }
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
             if pid == self.pid {
                 self.exit_status = Some(ExitStatus::from_raw(status.as_raw()));

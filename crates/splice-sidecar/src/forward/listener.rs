@@ -1,4 +1,4 @@
-//! Checks that the server's port belongs to the sidecar's child.
+//! Checks that the port of a server on the host's network belongs to the sidecar's child.
 //!
 //! A loopback port can be reused like any private address, so it proves nothing by itself. If the
 //! same socket of the child listens before and after a connection is made, and no other socket
@@ -6,23 +6,16 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    io::Read,
     net::SocketAddr,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
-use netlink_packet_sock_diag::{
-    SockDiagMessage,
-    constants::{AF_INET, AF_INET6, AF_NETLINK, IPPROTO_TCP},
-    inet::{ExtensionFlags, InetRequest, SocketId, StateFlags},
+use procfs::{
+    ProcError,
+    process::{FDTarget, Process, all_processes},
 };
-use procfs::process::{FDTarget, Process, all_processes};
-use socket2::{Socket, Type};
 
-const NETLINK_SOCK_DIAG: i32 = 4;
-/// The kernel fills no netlink datagram past this size.
-const DATAGRAM_BYTES: usize = 32 << 10;
+use crate::network::socket_table::SocketTable;
 
 type Inode = u64;
 
@@ -31,26 +24,26 @@ pub(super) struct ListenerCheck {
     child_pid: i32,
     /// The sockets that listened at the last check. The child or its descendants own them all.
     inodes: HashSet<Inode>,
+    has_wildcard: bool,
 }
 
 impl ListenerCheck {
     pub fn new(address: SocketAddr, child_pid: i32) -> Self {
-        Self { address, child_pid, inodes: HashSet::new() }
+        Self { address, child_pid, inodes: HashSet::new(), has_wildcard: false }
     }
 
-    pub fn address(&self) -> SocketAddr {
-        self.address
+    /// Returns whether the server also listens on the host's other addresses of that family.
+    pub fn has_wildcard(&self) -> bool {
+        self.has_wildcard
     }
 
     /// Returns whether the child listens on the address, and fails if another process does.
     pub fn refresh(&mut self) -> Result<bool> {
         let previous = std::mem::take(&mut self.inodes);
-        let current = list_listeners(self.address).context("cannot list listening sockets")?;
-        ensure!(
-            current.is_subset(&previous) || current.is_subset(&list_owned_sockets(self.child_pid)?),
-            "a process outside the service listens on {}",
-            self.address
-        );
+        let current = self.list_listeners().context("cannot list listening sockets")?;
+        if !current.is_subset(&previous) {
+            check_ownership(&current, self.child_pid, self.address)?;
+        }
         self.inodes = current;
         Ok(!self.inodes.is_empty())
     }
@@ -66,78 +59,50 @@ impl ListenerCheck {
         );
         Ok(())
     }
-}
 
-/// Returns the sockets that may accept a connection to `address`.
-fn list_listeners(address: SocketAddr) -> Result<HashSet<Inode>> {
-    let mut socket =
-        Socket::new(i32::from(AF_NETLINK).into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
-    let mut inodes = HashSet::new();
-    for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
-        let request = InetRequest {
-            family,
-            protocol: IPPROTO_TCP,
-            extensions: ExtensionFlags::empty(),
-            states: StateFlags::LISTEN,
-            socket_id: SocketId { source_port: address.port(), ..socket_id },
-        };
-        for (bound, inode) in dump_sockets(&mut socket, request)? {
-            let ip = bound.ip().to_canonical();
-            if bound.port() == address.port() && (ip.is_unspecified() || ip == address.ip()) {
-                inodes.insert(inode);
-            }
-        }
-    }
-    Ok(inodes)
-}
-
-/// Unlike `/proc/net/tcp`, this does not walk the host's established connections.
-fn dump_sockets(socket: &mut Socket, request: InetRequest) -> Result<Vec<(SocketAddr, Inode)>> {
-    let mut message = NetlinkMessage::from(SockDiagMessage::InetRequest(request));
-    message.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    message.finalize();
-    let mut buffer = [0; DATAGRAM_BYTES];
-    message.serialize(&mut buffer);
-    socket.send(&buffer[..message.buffer_len()])?;
-    let mut sockets = Vec::new();
-    loop {
-        let byte_count = socket.read(&mut buffer)?;
-        let mut datagram = &buffer[..byte_count];
-        while !datagram.is_empty() {
-            let message = NetlinkMessage::deserialize(datagram)?;
-            datagram = &datagram[message.header.length as usize..];
-            match message.payload {
-                NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
-                    let id = &response.header.socket_id;
-                    sockets.push((
-                        (id.source_address, id.source_port).into(),
-                        response.header.inode.into(),
-                    ));
-                }
-                NetlinkPayload::Done(_) => return Ok(sockets),
-                payload => bail!("unexpected sock_diag response {payload:?}"),
-            }
-        }
+    /// Returns the sockets that may accept one of the sidecar's connections.
+    fn list_listeners(&mut self) -> Result<HashSet<Inode>> {
+        let mut listeners = SocketTable::open(None)?.list_listeners(self.address.port())?;
+        let ip = self.address.ip();
+        self.has_wildcard = (listeners.iter())
+            .any(|it| it.accepts_ip(ip) && it.address.ip().to_canonical().is_unspecified());
+        listeners.retain(|it| {
+            it.accepts_ip(ip)
+                || self.has_wildcard && it.address.ip().to_canonical().is_ipv4() == ip.is_ipv4()
+        });
+        Ok(listeners.iter().map(|it| it.inode).collect())
     }
 }
 
-/// Returns the sockets that `root_pid` and its descendants have open.
-fn list_owned_sockets(root_pid: i32) -> Result<HashSet<Inode>> {
+/// Fails unless `root_pid` and its descendants have all of `expected` open.
+fn check_ownership(expected: &HashSet<Inode>, root_pid: i32, address: SocketAddr) -> Result<()> {
     let mut children = HashMap::<i32, Vec<i32>>::new();
     for stat in all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
         children.entry(stat.ppid).or_default().push(stat.pid);
     }
-    let mut inodes = HashSet::new();
+    let (mut inodes, mut unreadable_pid) = (HashSet::new(), None);
     let mut unvisited_pids = vec![root_pid];
     while let Some(pid) = unvisited_pids.pop() {
         unvisited_pids.extend(children.remove(&pid).unwrap_or_default());
-        let Ok(descriptors) = Process::new(pid).and_then(|process| process.fd()) else { continue };
-        inodes.extend(descriptors.filter_map(|descriptor| match descriptor.ok()?.target {
-            FDTarget::Socket(inode) => Some(inode),
-            _ => None,
+        let descriptors = Process::new(pid).and_then(|process| process.fd());
+        if let Err(ProcError::PermissionDenied(_)) = descriptors {
+            unreadable_pid = Some(pid);
+        }
+        inodes.extend(descriptors.into_iter().flatten().filter_map(|descriptor| {
+            match descriptor.ok()?.target {
+                FDTarget::Socket(inode) => Some(inode),
+                _ => None,
+            }
         }));
     }
-    Ok(inodes)
+    match unreadable_pid {
+        _ if expected.is_subset(&inodes) => Ok(()),
+        Some(pid) => bail!(
+            "cannot verify that the server owns the listener on {address}: process {pid} is not \
+             dumpable, and such a server needs its own namespaces"
+        ),
+        None => bail!("a process outside the service listens on {address}"),
+    }
 }
 
 #[cfg(test)]

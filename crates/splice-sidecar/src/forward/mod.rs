@@ -1,208 +1,187 @@
 //! Relays each stream to a TCP server that the sidecar's child runs.
 
+mod addresses;
+mod arguments;
+mod connection;
+mod connector;
+mod handover;
+mod host_address;
 mod listener;
 mod proxy_header;
 mod relay;
-mod source;
+mod relays;
+mod server;
 mod websocket;
 
-use std::{
-    io,
-    net::{SocketAddr, TcpListener},
-    os::fd::AsFd,
-    time::Duration,
+use std::{io, net::SocketAddr, os::fd::AsFd, task::Poll, time::Duration};
+
+use anyhow::{Context as _, Result};
+use splice_api::Scheme;
+use splice_sdk::{Activation, CloseReason, Context, Options, Service, StopReason, StreamId};
+
+pub(crate) use self::{
+    addresses::{Client, is_reserved_address, select_addresses},
+    arguments::ForwardArguments,
+    connector::open_namespace_socket,
+    relays::RelayTable,
+};
+use self::{
+    arguments::LaunchDetails,
+    connection::{ConnectionState, configure_socket},
+    relay::Relay,
+    relays::reset_stream,
+    server::{Isolation, Server},
+};
+use crate::{
+    child::{ChildArguments, EXIT_KEY},
+    image::{MoveSource, MoveTarget, RefusalMonitor, WAKE_KEY, Wakeup},
 };
 
-use anyhow::Result;
-use rustc_hash::FxHashMap;
-use slab::Slab;
-use splice_api::Scheme;
-use splice_sdk::{CloseReason, Context, Service, StopReason, StreamId};
-
-use self::{listener::ListenerCheck, relay::Relay, source::SourceSelector};
-use crate::child::{Child, ChildArguments, EXIT_KEY};
-
-const READ_BUFFER_BYTES: usize = 32 << 10;
-/// This fraction of the descriptors stays free for links, listeners and calls to control.
+/// This fraction of the descriptors stays free for links, listeners, unused sockets and control.
 const DESCRIPTOR_RESERVE_DIVISOR: usize = 16;
-const MIN_RESERVED_DESCRIPTOR_COUNT: usize = 64;
+const MIN_RESERVED_DESCRIPTOR_COUNT: usize = 96;
 
+/// The order of the fields is the order in which they must be dropped.
 pub(crate) struct Forwarder {
-    /// Keyed as in `handle_io` and `handle_timer`.
-    /// A relay outlives its stream until the server has all its input.
-    relays: Slab<Relay>,
-    keys_by_stream: FxHashMap<StreamId, usize>,
+    source: Option<splice_sdk::Result<MoveSource>>,
+    target: Option<MoveTarget>,
+    relays: RelayTable,
+    /// `None` on a move's target or a standby, until it has restored or started one.
+    server: Option<Server>,
+    monitor: Option<RefusalMonitor>,
+    /// An error is why the server shares the host's namespaces.
+    isolation: Result<Isolation>,
+    /// The server was started at the activation, and does not listen yet.
+    is_starting: bool,
     /// The relays that connected in this turn. One check of the listener covers them all.
     unchecked_keys: Vec<usize>,
-    listener: ListenerCheck,
-    source: SourceSelector,
     max_relay_count: usize,
-    has_proxy_header: bool,
-    read_buffer: Box<[u8]>,
-    child: Child,
+    wakeup: Wakeup,
+    address: SocketAddr,
+    arguments: ForwardArguments,
+    child_arguments: ChildArguments,
+    launch: LaunchDetails,
 }
 
 impl Forwarder {
-    /// Starts the child, and waits until it listens on `address`.
+    /// Unless an image may arrive, starts the child and waits until it listens.
     pub fn start(
-        mut arguments: ChildArguments,
-        mut address: SocketAddr,
-        has_proxy_header: bool,
+        child_arguments: ChildArguments,
+        arguments: ForwardArguments,
+        options: &mut Options,
     ) -> Result<Self> {
+        let address = arguments.address.context("--forward is missing")?;
         anyhow::ensure!(
             address.ip().is_loopback(),
             "--forward address {address} is not a loopback address"
         );
-        if address.port() == 0 {
-            address = TcpListener::bind(address)?.local_addr()?;
-        }
-        let port = address.port().to_string();
-        for argument in &mut arguments.command {
-            *argument = argument.replace("{port}", &port);
-        }
-        let mut child = Child::spawn(arguments, "PORT", &port)?;
-        let mut listener = ListenerCheck::new(address, child.pid());
-        child.wait_for_start(&format!("listen on {address}"), || {
-            Ok(listener.refresh()?.then_some(()))
-        })?;
         let descriptor_limit = splice_node::raise_descriptor_limit() as usize;
         let reserved_count =
             (descriptor_limit / DESCRIPTOR_RESERVE_DIVISOR).max(MIN_RESERVED_DESCRIPTOR_COUNT);
-        Ok(Self {
-            relays: Slab::new(),
-            keys_by_stream: FxHashMap::default(),
+        let launch = LaunchDetails::read();
+        let is_first = launch.is_move_target == Some(false);
+        let mut forwarder = Self {
+            source: None,
+            target: None,
+            relays: RelayTable::new(!is_first),
+            server: None,
+            monitor: None,
+            isolation: Isolation::create(),
+            is_starting: false,
             unchecked_keys: Vec::new(),
-            listener,
-            source: SourceSelector::new(address),
             max_relay_count: descriptor_limit - reserved_count.min(descriptor_limit / 2),
-            has_proxy_header,
-            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
-            child,
-        })
+            wakeup: Wakeup::new()?,
+            address,
+            arguments,
+            child_arguments,
+            launch,
+        };
+        options.raw_websocket = true;
+        options.replica_refusal = Some("an unmodified server takes no checkpoints".into());
+        // Replies come on many sockets, and would wait for a whole further interval.
+        options.max_batching_delay = Duration::ZERO;
+        if let Err(cause) = forwarder.check_image_support() {
+            tracing::warn!("{cause}");
+            options.move_refusal = Some(format!(
+                "{cause}; readdress it, or force the move, which resets its connections"
+            ));
+        }
+        if is_first {
+            forwarder.spawn_server()?.wait_until_listening()?;
+        }
+        Ok(forwarder)
     }
 
-    fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<()> {
-        if self.relays.len() >= self.max_relay_count {
+    fn spawn_server(&mut self) -> Result<&mut Server> {
+        let (arguments, isolation) = (self.child_arguments.clone(), self.isolation.as_ref().ok());
+        let control_addresses = &self.launch.control_addresses;
+        Ok(self.server.insert(Server::spawn(
+            arguments,
+            self.address,
+            isolation,
+            control_addresses,
+        )?))
+    }
+
+    fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<usize> {
+        if self.relays.count_relays() >= self.max_relay_count {
             let message = format!("RLIMIT_NOFILE allows only {} connections", self.max_relay_count);
             return Err(io::Error::other(message));
         }
-        // A server takes the client's address from the header only if it trusts the sender.
-        let source = (!self.has_proxy_header).then_some(&self.source);
-        let header = context.stream_info(stream).filter(|_| self.has_proxy_header).map(|info| {
-            proxy_header::encode_header(info.client.client_address, info.client.public_address)
-        });
-        let mut relay =
-            Relay::connect(stream, self.listener.address(), source, &header.unwrap_or_default())?;
-        if context
-            .stream_info(stream)
-            .is_some_and(|info| matches!(info.client.protocol, Scheme::Ws | Scheme::Wss))
-        {
+        let info = context.stream_info(stream).ok_or(io::ErrorKind::NotConnected)?.client;
+        let mut relay = if self.arguments.proxy_protocol {
+            // A server takes the client's address from the header only if it trusts the sender.
+            let header = proxy_header::encode_header(info.client_address, info.public_address);
+            Relay::new(stream, Client::Local(self.address.ip()), header)
+        } else {
+            let client = Client::new(info.client_address.ip(), self.launch.is_single_machine);
+            Relay::new(stream, client, Vec::new())
+        };
+        if matches!(info.protocol, Scheme::Ws | Scheme::Wss) {
             relay.expect_http_response();
         }
-        context.register_io(relay.as_fd(), self.relays.vacant_key() as u32)?;
-        self.keys_by_stream.insert(stream, self.relays.insert(relay));
-        Ok(())
+        Ok(self.relays.insert_relay(relay))
     }
 
-    /// Runs `step` on a relay, and removes the relay if that fails or ends it.
-    fn update_relay(
+    /// Lets a relay connect, or do whatever else it can do now.
+    fn advance_relay(&mut self, context: &mut Context, key: usize) {
+        let Some((relay, server)) = self.relays.get(key).zip(self.server.as_mut()) else { return };
+        if relay.connection().state() == ConnectionState::Unconnected {
+            self.relays.update_relay(context, key, |relay, context, _| {
+                let socket = server.connector.connect(relay.client())?;
+                configure_socket(&socket)?;
+                context.register_io(socket.as_fd(), key as u32)?;
+                relay.attach_socket(socket);
+                Ok(())
+            });
+        } else if relay.is_awaiting_check() {
+            self.unchecked_keys.push(key);
+        } else {
+            self.relays.update_relay(context, key, Relay::transfer_bytes);
+        }
+    }
+
+    fn update_stream(
         &mut self,
         context: &mut Context,
-        key: usize,
+        stream: StreamId,
         step: impl FnOnce(&mut Relay, &mut Context, &mut [u8]) -> io::Result<()>,
     ) {
-        let Some(relay) = self.relays.get_mut(key).filter(|_| context.is_active()) else { return };
-        let result = step(relay, context, &mut self.read_buffer);
-        if let Err(error) = &result {
-            reset_stream(context, relay.stream(), error);
-        }
-        if result.is_err() || relay.is_complete() || relay.poll_reset(context, key as u64) {
-            self.keys_by_stream.remove(&self.relays.remove(key).stream());
-        }
-    }
-}
-
-impl Service for Forwarder {
-    fn snapshot(&mut self) -> splice_sdk::Result<Vec<u8>> {
-        Err("an unmodified server has no snapshot".into())
-    }
-
-    fn restore(&mut self, _: &[u8]) -> splice_sdk::Result {
-        Err("an unmodified server cannot restore a snapshot".into())
-    }
-
-    fn handle_start(&mut self, context: &mut Context) -> splice_sdk::Result {
-        Ok(self.child.register_exit(context)?)
-    }
-
-    fn handle_stop(&mut self, reason: StopReason) {
-        self.relays.clear();
-        self.child.terminate_group();
-        self.child.finish_stop(reason, Duration::ZERO);
-    }
-
-    fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
-        if let Err(error) = self.open_relay(context, stream) {
-            reset_stream(context, stream, &error);
+        if let Some(key) = self.relays.find_key(stream) {
+            self.relays.update_relay(context, key, step);
         }
     }
 
-    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
-        if let Some(&key) = self.keys_by_stream.get(&stream) {
-            self.update_relay(context, key, |relay, context, _| relay.write_input(context, data));
-        }
-    }
-
-    fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {
-        if let Some(&key) = self.keys_by_stream.get(&stream) {
-            self.update_relay(context, key, |relay, context, _| relay.finish_input(context));
-        }
-    }
-
-    fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {
-        if let Some(&key) = self.keys_by_stream.get(&stream) {
-            self.update_relay(context, key, Relay::transfer_bytes);
-        }
-    }
-
-    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
-        let Some(key) = self.keys_by_stream.remove(&stream) else { return };
-        if matches!(reason, CloseReason::ClientReset(_)) && self.relays[key].has_complete_upload() {
-            self.update_relay(context, key, Relay::abandon_output);
-        } else if !reason.is_clean() {
-            self.update_relay(context, key, Relay::start_reset);
-        }
-    }
-
-    fn handle_drain_request(&mut self, context: &mut Context, stream: StreamId) -> bool {
-        self.keys_by_stream.get(&stream).is_some_and(|&key| self.relays[key].start_drain(context))
-    }
-
-    fn handle_timer(&mut self, context: &mut Context, key: u64) {
-        self.update_relay(context, key as usize, Relay::transfer_bytes);
-    }
-
-    fn handle_io(&mut self, context: &mut Context, key: u32) {
-        if key == EXIT_KEY {
-            self.child.ensure_running().unwrap_or_else(|error| context.fail(error));
-        } else if self.relays.get(key as usize).is_some_and(Relay::is_awaiting_check) {
-            self.unchecked_keys.push(key as usize);
-        } else {
-            self.update_relay(context, key as usize, Relay::transfer_bytes);
-        }
-    }
-
-    fn handle_turn_end(&mut self, context: &mut Context) {
-        self.child.reap_orphans(context.now());
+    fn check_new_connections(&mut self, context: &mut Context) {
         // A key may have passed to a newer relay that is not connected yet.
         self.unchecked_keys
             .retain(|&key| self.relays.get(key).is_some_and(Relay::is_awaiting_check));
-        if self.unchecked_keys.is_empty() {
+        let Some(server) = self.server.as_mut().filter(|_| !self.unchecked_keys.is_empty()) else {
             return;
-        }
-        let check = self.listener.verify_unchanged();
+        };
+        let check = server.connector.verify_connections();
         for key in std::mem::take(&mut self.unchecked_keys) {
-            self.update_relay(context, key, |relay, context, buffer| match &check {
+            self.relays.update_relay(context, key, |relay, context, buffer| match &check {
                 Ok(()) => relay.start_transfer(context, buffer),
                 Err(error) => Err(io::Error::other(format!("{error:#}"))),
             });
@@ -210,7 +189,119 @@ impl Service for Forwarder {
     }
 }
 
-fn reset_stream(context: &mut Context, stream: StreamId, error: &io::Error) {
-    tracing::info!(%stream, %error, "resetting the stream: its connection to the server failed");
-    context.reset(stream, 0);
+impl Service for Forwarder {
+    fn handle_start(&mut self, context: &mut Context) -> splice_sdk::Result {
+        self.wakeup.register(context)?;
+        Ok(self.server.as_ref().map_or(Ok(()), |server| server.child.register_exit(context))?)
+    }
+
+    fn handle_activate(&mut self, context: &mut Context, _: Activation) {
+        self.activate_server(context).unwrap_or_else(|error| context.fail(format!("{error:#}")));
+    }
+
+    fn handle_stop(&mut self, reason: StopReason) {
+        let is_running = self.end_handover();
+        self.relays.clear();
+        if let Some(Server { child, .. }) = self.server.as_mut().filter(|_| is_running) {
+            child.terminate_group();
+            child.finish_stop(reason, Duration::ZERO);
+        }
+    }
+
+    fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
+        match self.open_relay(context, stream) {
+            Ok(key) => self.advance_relay(context, key),
+            Err(error) => reset_stream(context, stream, &error),
+        }
+    }
+
+    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        self.update_stream(context, stream, |relay, context, _| relay.write_input(context, data));
+    }
+
+    fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {
+        self.update_stream(context, stream, |relay, context, _| relay.finish_input(context));
+    }
+
+    fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {
+        self.update_stream(context, stream, Relay::transfer_bytes);
+    }
+
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.update_stream(context, stream, |relay, context, buffer| match reason {
+            CloseReason::ClientReset(_) if relay.has_complete_upload() => {
+                relay.abandon_output(context, buffer)
+            }
+            _ if !reason.is_clean() => relay.start_reset(context, buffer),
+            _ => Ok(()),
+        });
+    }
+
+    fn handle_drain_request(&mut self, context: &mut Context, stream: StreamId) -> bool {
+        let relay = self.relays.find_key(stream).and_then(|key| self.relays.get_mut(key));
+        relay.is_some_and(|relay| relay.start_drain(context))
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, key: u64) {
+        self.advance_relay(context, key as usize);
+    }
+
+    fn handle_io(&mut self, context: &mut Context, key: u32) {
+        let result = match (key, &mut self.server) {
+            (EXIT_KEY, Some(server)) => server.child.ensure_running().map_err(Into::into),
+            (WAKE_KEY, _) => self.handle_wakeup(context),
+            _ => return self.advance_relay(context, key as usize),
+        };
+        result.unwrap_or_else(|error| context.fail(error));
+    }
+
+    fn handle_turn_end(&mut self, context: &mut Context) {
+        if self.is_starting {
+            self.poll_start(context).unwrap_or_else(|error| context.fail(error));
+        }
+        self.check_new_connections(context);
+        if let Some(server) = &mut self.server {
+            server.child.reap_orphans(context.now());
+            server.connector.forget_listeners();
+        }
+    }
+
+    fn handle_prepare(&mut self, context: &mut Context) {
+        self.source = self.check_image_support().is_ok().then(|| self.start_source(context));
+    }
+
+    fn poll_prepare(&mut self, context: &mut Context) -> Poll<splice_sdk::Result> {
+        self.poll_source(context, MoveSource::poll_prepare)
+    }
+
+    fn poll_freeze(&mut self, context: &mut Context) -> Poll<splice_sdk::Result> {
+        self.poll_source(context, MoveSource::poll_freeze)
+    }
+
+    fn snapshot(&mut self) -> splice_sdk::Result<Vec<u8>> {
+        Ok(self.relays.encode_relays()?)
+    }
+
+    fn handle_abort(&mut self, context: &mut Context) {
+        if let Some(Ok(source)) = self.source.take() {
+            source.abort(&mut self.relays);
+        }
+        if !self.is_starting {
+            self.resume_relays(context);
+        }
+    }
+
+    fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> splice_sdk::Result {
+        self.restore_image_part(key, part.unwrap_or_default())
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> splice_sdk::Result {
+        let target = self.target.as_mut().ok_or_else(MoveTarget::refuse_declared_state)?;
+        target.restore_snapshot(snapshot);
+        Ok(())
+    }
+
+    fn poll_restore(&mut self, context: &mut Context) -> Poll<splice_sdk::Result> {
+        self.poll_target(context)
+    }
 }

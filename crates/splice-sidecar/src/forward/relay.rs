@@ -1,20 +1,21 @@
 //! One stream's TCP connection to the server.
 
 use std::{
-    io::{self, ErrorKind, Read, Write},
-    net::{Shutdown, SocketAddr},
-    os::fd::{AsFd, BorrowedFd},
+    io::{self, ErrorKind},
+    net::{Ipv4Addr, Shutdown},
+    os::fd::AsFd,
     time::{Duration, Instant},
 };
 
-use mio::net::TcpStream;
-use rustix::io::Errno;
-use socket2::{Domain, SockRef, Socket, Type};
+use serde::{Deserialize, Serialize};
+use socket2::Socket;
+use splice_image::{ConnectionKey, ConnectionQueues, DetachedConnection};
 use splice_io::socket::get_send_queue_len;
 use splice_sdk::{Context, StreamId};
 
 use super::{
-    source::SourceSelector,
+    addresses::Client,
+    connection::{Connection, ConnectionState},
     websocket::{OutputPosition, RESTART_CLOSE_FRAME},
 };
 
@@ -26,12 +27,15 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Dropping a relay that is not complete resets its connection.
+///
+/// Its encoding is part of an image, so a change needs a new `image::FORMAT_VERSION`.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Relay {
     stream: StreamId,
-    socket: TcpStream,
-    /// No byte crosses in either direction until the listener has been checked.
-    is_checked: bool,
+    client: Client,
+    connection: Connection,
     /// Client bytes that the server has not taken. The stream is paused while there are any.
+    #[serde(with = "serde_bytes")]
     pending_input: Vec<u8>,
     input_state: InputState,
     has_output_ended: bool,
@@ -50,12 +54,14 @@ pub(super) struct Relay {
 }
 
 /// The stream has failed. The server gets a reset once it has all input.
+#[derive(Serialize, Deserialize)]
 struct PendingReset {
     undelivered_bytes: usize,
+    #[serde(skip, default = "Instant::now")]
     progress_time: Instant,
 }
 
-#[derive(PartialEq)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum InputState {
     Open,
     /// The client has half-closed. The server learns that after `pending_input`.
@@ -64,29 +70,13 @@ enum InputState {
 }
 
 impl Relay {
-    /// Starts to connect. The server gets `header` before the client's bytes.
-    pub fn connect(
-        stream: StreamId,
-        address: SocketAddr,
-        source: Option<&SourceSelector>,
-        header: &[u8],
-    ) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_nonblocking(true)?;
-        source.map_or(Ok(()), |source| source.bind_socket(&socket))?;
-        if let Err(error) = socket.connect(&address.into())
-            && Errno::from_io_error(&error) != Some(Errno::INPROGRESS)
-        {
-            return Err(error);
-        }
-        let socket = TcpStream::from_std(socket.into());
-        socket.set_nodelay(true)?;
-        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-        Ok(Self {
+    /// The server gets `header` before the client's bytes.
+    pub fn new(stream: StreamId, client: Client, header: Vec<u8>) -> Self {
+        Self {
             stream,
-            socket,
-            is_checked: false,
-            pending_input: header.to_vec(),
+            client,
+            connection: Connection::default(),
+            pending_input: header,
             input_state: InputState::Open,
             has_output_ended: false,
             has_server_reset: false,
@@ -96,7 +86,19 @@ impl Relay {
             pending_reset: None,
             output_position: OutputPosition::Other,
             is_draining: false,
-        })
+        }
+    }
+
+    pub fn client(&self) -> Client {
+        self.client
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    pub fn attach_socket(&mut self, socket: Socket) {
+        self.connection.attach_socket(socket);
     }
 
     pub fn stream(&self) -> StreamId {
@@ -126,7 +128,13 @@ impl Relay {
     }
 
     pub fn is_awaiting_check(&self) -> bool {
-        !self.is_checked && self.socket.peer_addr().is_ok()
+        self.connection.state() == ConnectionState::Connecting
+            && self.connection.socket().is_some_and(|socket| socket.peer_addr().is_ok())
+    }
+
+    fn is_checked(&self) -> bool {
+        use ConnectionState::{Closed, Open};
+        matches!(self.connection.state(), Open(_) | Closed { .. })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -154,15 +162,17 @@ impl Relay {
 
     /// Returns whether a pending reset is due. While it has to wait, this sets the timer `timer_key`.
     pub fn poll_reset(&mut self, context: &mut Context, timer_key: u64) -> bool {
+        let is_checked = self.is_checked();
         let Some(reset) = &mut self.pending_reset else { return false };
+        let socket = self.connection.socket();
         // A reset discards the send queue, but the server can still read what its kernel has.
-        let queued_bytes = get_send_queue_len(self.socket.as_fd()).unwrap_or(0);
+        let queued_bytes = socket.and_then(|it| get_send_queue_len(it.as_fd()).ok()).unwrap_or(0);
         let undelivered_bytes = self.pending_input.len() + queued_bytes;
         if undelivered_bytes < reset.undelivered_bytes {
             *reset = PendingReset { undelivered_bytes, progress_time: context.now() };
         }
         let idle_duration = context.now() - reset.progress_time;
-        let is_disconnected = self.is_checked && self.socket.peer_addr().is_err();
+        let is_disconnected = is_checked && socket.is_none_or(|it| it.peer_addr().is_err());
         let is_due = undelivered_bytes == 0 || is_disconnected || idle_duration >= RESET_TIMEOUT;
         if !is_due {
             context.set_timer(timer_key, idle_duration.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
@@ -172,21 +182,22 @@ impl Relay {
 
     /// Records that the connection reached the child's listener.
     pub fn start_transfer(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
-        self.is_checked = true;
+        self.connection.mark_open(self.connection.read_key().ok_or(ErrorKind::ConnectionReset)?);
         self.transfer_bytes(context, buffer)
     }
 
     /// Moves bytes in both directions until each is blocked.
     pub fn transfer_bytes(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
-        if !self.is_checked {
-            return self.socket.take_error()?.map_or(Ok(()), Err);
+        if !self.is_checked() {
+            let error = self.connection.socket().map_or(Ok(None), Socket::take_error)?;
+            return error.map_or(Ok(()), Err);
         }
         self.read_output(context, buffer)?;
         self.flush_input(context)
     }
 
     pub fn write_input(&mut self, context: &mut Context, mut data: &[u8]) -> io::Result<()> {
-        if self.is_checked && self.pending_input.is_empty() {
+        if self.is_checked() && self.pending_input.is_empty() {
             data = self.write_to_server(context, data)?;
         }
         if !data.is_empty() {
@@ -200,7 +211,7 @@ impl Relay {
         self.input_state = InputState::Finishing;
         self.has_complete_upload =
             context.stream_info(self.stream).is_some_and(|info| info.connection.is_some());
-        if self.is_checked { self.flush_input(context) } else { Ok(()) }
+        if self.is_checked() { self.flush_input(context) } else { Ok(()) }
     }
 
     fn flush_input(&mut self, context: &mut Context) -> io::Result<()> {
@@ -213,11 +224,15 @@ impl Relay {
             context.resume_reading(self.stream);
         }
         if self.input_state == InputState::Finishing {
-            // This fails only after a reset, which the next read reports.
-            let _ = self.socket.shutdown(Shutdown::Write);
-            self.input_state = InputState::Ended;
+            self.end_input();
         }
         self.close_if_complete(context)
+    }
+
+    fn end_input(&mut self) {
+        // This fails only after a reset, which the next read reports.
+        let _ = self.connection.socket().map(|socket| socket.shutdown(Shutdown::Write));
+        self.input_state = InputState::Ended;
     }
 
     /// Returns the bytes that the socket did not take.
@@ -227,7 +242,7 @@ impl Relay {
         mut data: &'a [u8],
     ) -> io::Result<&'a [u8]> {
         while !data.is_empty() && self.input_state != InputState::Ended {
-            match self.socket.write(data) {
+            match self.connection.write(data) {
                 Ok(byte_count) => (data, self.discarded_bytes) = (&data[byte_count..], 0),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(data),
                 // The server had closed cleanly. A reset would discard the rest of its output.
@@ -249,7 +264,7 @@ impl Relay {
     /// Reads only while the stream has no backlog, so a slow client blocks the server's writes.
     fn read_output(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
         while !self.has_output_ended && context.backlog_bytes(self.stream) == 0 {
-            match self.socket.read(buffer) {
+            match self.connection.read(buffer) {
                 Ok(0) if self.has_server_reset => return Err(ErrorKind::ConnectionReset.into()),
                 Ok(0) => {
                     self.has_output_ended = true;
@@ -285,15 +300,83 @@ impl Relay {
 
     fn close_if_complete(&self, context: &mut Context) -> io::Result<()> {
         if self.is_complete() {
-            SockRef::from(&self.socket).set_linger(None)?;
+            self.connection.socket().map_or(Ok(()), |socket| socket.set_linger(None))?;
             context.close(self.stream);
         }
         Ok(())
     }
 }
 
-impl AsFd for Relay {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+/// The steps of a move.
+impl Relay {
+    /// Returns whether only an event of its socket or its stream could give it work.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.connection.state(), ConnectionState::Open(_))
+            && !self.connection.has_pending_output()
+            && self.pending_input.is_empty()
+            && self.pending_reset.is_none()
+            && self.input_state == InputState::Open
+    }
+
+    /// Returns the key of an open connection. One that is still connecting starts anew later.
+    pub fn settle_handshake(&mut self) -> Option<ConnectionKey> {
+        if self.connection.state() == ConnectionState::Connecting {
+            match self.connection.read_key() {
+                Some(key) => self.connection.mark_open(key),
+                None => self.connection.detach_socket(ConnectionState::Unconnected, &[]),
+            }
+        }
+        let ConnectionState::Open(key) = self.connection.state() else { return None };
+        Some(key)
+    }
+
+    pub fn detach_connection(&mut self, connection: DetachedConnection) {
+        match connection {
+            DetachedConnection::Unaccepted { input, .. } => {
+                self.connection.detach_socket(ConnectionState::Unconnected, &[]);
+                self.repeat_input(input, self.input_state == InputState::Ended);
+            }
+            DetachedConnection::Closed { output, is_reset, .. } => {
+                self.connection.detach_socket(ConnectionState::Closed { is_reset }, &output);
+            }
+        }
+    }
+
+    pub fn create_placeholder(socket: Socket) -> Self {
+        let client = Client::Local(Ipv4Addr::LOCALHOST.into());
+        let mut relay = Self::new(StreamId(0), client, Vec::new());
+        relay.attach_socket(socket);
+        relay
+    }
+
+    /// Continues `relay` on this one's socket. The input that the server had in its queue is written
+    /// now, so that the server finds it there when it resumes.
+    pub fn replace_placeholder(
+        &mut self,
+        mut relay: Self,
+        queues: Option<ConnectionQueues>,
+    ) -> io::Result<()> {
+        relay.attach_socket(self.connection.take_socket().ok_or(ErrorKind::NotConnected)?);
+        *self = relay;
+        let Some(ConnectionQueues { mut input, is_input_finished, output, .. }) = queues else {
+            return Ok(());
+        };
+        self.connection.append_output(&output);
+        // The rest, or an error, is left to the first transfer.
+        while let Ok(byte_count @ 1..) = self.connection.write(&input) {
+            input.drain(..byte_count);
+        }
+        self.repeat_input(input, is_input_finished);
+        if is_input_finished && self.pending_input.is_empty() {
+            self.end_input();
+        }
+        Ok(())
+    }
+
+    fn repeat_input(&mut self, input: Vec<u8>, is_finished: bool) {
+        self.pending_input.splice(..0, input);
+        if is_finished {
+            self.input_state = InputState::Finishing;
+        }
     }
 }

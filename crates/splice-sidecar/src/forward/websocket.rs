@@ -1,11 +1,14 @@
 //! Follows a server's WebSocket frames, so that a drain can send its Close frame between two.
 
+use serde::{Deserialize, Serialize};
+
 /// Status 1012, "Service Restart".
 pub(super) const RESTART_CLOSE_FRAME: &[u8] = &[0x88, 2, 0x03, 0xf4];
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const CLOSE_OPCODE: u8 = 8;
 
 /// How far the server's output has come.
+#[derive(Serialize, Deserialize)]
 pub(super) enum OutputPosition {
     /// The response's head so far, in lower case.
     Head(Vec<u8>),

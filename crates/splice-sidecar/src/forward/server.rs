@@ -1,0 +1,88 @@
+//! Starts the server, in its own namespaces if the host allows that.
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    os::fd::AsFd,
+    rc::Rc,
+};
+
+use anyhow::Result;
+use splice_image::{Program, check_host_support};
+use splice_namespace::Namespaces;
+
+use super::connector::Connector;
+use crate::{
+    child::{Child, ChildArguments, create_program_options, open_namespaces},
+    network::HostRelay,
+};
+
+/// The server's namespaces, and their connection with the host's network.
+pub(crate) struct Isolation {
+    pub namespaces: Rc<Namespaces>,
+    pub host_relay: HostRelay,
+}
+
+impl Isolation {
+    pub(super) fn create() -> Result<Self> {
+        let namespaces = Rc::new(open_namespaces()?);
+        Ok(Self { host_relay: HostRelay::start(namespaces.sockets())?, namespaces })
+    }
+}
+
+/// A started or restored server.
+pub(super) struct Server {
+    pub child: Child,
+    /// `None` if it cannot move as an image.
+    pub program: Option<Program>,
+    pub connector: Connector,
+}
+
+impl Server {
+    /// Does not wait until it listens on `address`.
+    pub fn spawn(
+        mut arguments: ChildArguments,
+        mut address: SocketAddr,
+        isolation: Option<&Isolation>,
+        control_addresses: &[SocketAddr],
+    ) -> Result<Self> {
+        if address.port() == 0 {
+            address = TcpListener::bind(address)?.local_addr()?;
+        }
+        let port = address.port().to_string();
+        for argument in &mut arguments.command {
+            *argument = argument.replace("{port}", &port);
+        }
+        let Some(Isolation { namespaces, .. }) = isolation else {
+            let child = Child::spawn(arguments, "PORT", &port)?;
+            let connector = Connector::for_host(address, child.pid(), control_addresses);
+            return Ok(Self { child, program: None, connector });
+        };
+        let prepare_program = |()| Program::prepare(create_program_options(namespaces));
+        let (program, channel) =
+            check_host_support().ok().map(prepare_program).transpose()?.unzip();
+        let channel = channel.as_ref().map(AsFd::as_fd);
+        let child =
+            Child::spawn_in_namespaces(arguments, ("PORT", &port), namespaces.clone(), channel)?;
+        Ok(Self {
+            child,
+            program,
+            connector: Connector::for_namespace(address, namespaces.sockets())?,
+        })
+    }
+
+    pub fn wait_until_listening(&mut self) -> Result<()> {
+        let action = self.describe_start();
+        self.child
+            .wait_for_start(&action, || Ok(self.connector.is_server_listening()?.then_some(())))
+    }
+
+    /// One step of [`Self::wait_until_listening`].
+    pub fn poll_listening(&mut self) -> Result<bool> {
+        Ok(self.connector.is_server_listening()?
+            || self.child.check_start(&self.describe_start()).map(|()| false)?)
+    }
+
+    fn describe_start(&self) -> String {
+        format!("listen on {}", self.connector.address())
+    }
+}

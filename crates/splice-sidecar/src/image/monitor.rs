@@ -1,0 +1,64 @@
+//! Finds the causes for which a move would be refused, so that operators see them beforehand.
+
+use std::{
+    io,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use splice_image::{Program, Waker};
+
+use crate::network::{DirectConnections, Peer};
+
+/// A move waits this long for direct connections to end, so younger ones are no cause yet.
+pub(super) const DIRECT_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval is at least this many times a scan's duration, which grows with the descriptors.
+const SCAN_INTERVAL_FACTOR: u32 = 200;
+const MAX_LISTED_PEER_COUNT: usize = 4;
+
+/// Its thread ends when this is dropped.
+pub(crate) struct RefusalMonitor {
+    changes: mpsc::Receiver<Option<String>>,
+    _stop_sender: mpsc::Sender<()>,
+}
+
+impl RefusalMonitor {
+    pub fn start(program: Program, direct: DirectConnections, wake: Waker) -> io::Result<Self> {
+        let ((change_sender, changes), (_stop_sender, stop)) = (mpsc::channel(), mpsc::channel());
+        thread::Builder::new().name("refusal-monitor".into()).spawn(move || {
+            let (mut reported_cause, mut interval) = (None, MIN_SCAN_INTERVAL / 10);
+            while stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                let start_time = Instant::now();
+                let cause = describe_causes(&program, direct.list_peers(DIRECT_CONNECTION_TIMEOUT));
+                interval = MIN_SCAN_INTERVAL.max(start_time.elapsed() * SCAN_INTERVAL_FACTOR);
+                if cause != reported_cause && change_sender.send(cause.clone()).is_ok() {
+                    reported_cause = cause;
+                    wake();
+                }
+            }
+        })?;
+        Ok(Self { changes, _stop_sender })
+    }
+
+    /// Returns the latest result, if it has changed since the previous call.
+    pub fn poll_change(&self) -> Option<Option<String>> {
+        self.changes.try_iter().last()
+    }
+}
+
+fn describe_causes(program: &Program, peers: Vec<Peer>) -> Option<String> {
+    let refusals = program.list_refusals().into_iter().map(|refusal| refusal.to_string());
+    let causes: Vec<_> = refusals.chain(describe_peers(&peers)).collect();
+    (!causes.is_empty()).then(|| causes.join("; "))
+}
+
+pub(super) fn describe_peers(peers: &[Peer]) -> Option<String> {
+    let mut names: Vec<_> = peers.iter().take(MAX_LISTED_PEER_COUNT).map(Peer::to_string).collect();
+    if let count @ 1.. = peers.len() - names.len() {
+        names.push(format!("{count} more"));
+    }
+    let names = Some(names.join(", ")).filter(|names| !names.is_empty())?;
+    Some(format!("the program has {names}, which cannot leave this host; a forced move resets it"))
+}

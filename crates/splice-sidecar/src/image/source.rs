@@ -1,0 +1,182 @@
+//! The source's steps in the move of an image.
+
+use std::{
+    task::Poll,
+    thread,
+    time::{Duration, Instant},
+};
+
+use splice_image::{ImageError, ImageSource, Program, SourceEvent, Waker};
+use splice_sdk::{Context, MoveRefusal, Result};
+
+use super::{
+    FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, WAKE_KEY, convert_error,
+    monitor::{DIRECT_CONNECTION_TIMEOUT, describe_peers},
+};
+use crate::{forward::RelayTable, network::DirectConnections};
+
+/// The engine's records wait while this much waits for the network.
+const MAX_BACKLOG_BYTES: usize = 512 << 10;
+/// How long new direct connections may wait while the open ones end. Their clients stall meanwhile.
+const ADMISSION_PAUSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Spaces the rounds that only keep the target current while direct connections end.
+const CONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const THAW_POLL_INTERVAL: Duration = Duration::from_micros(50);
+
+pub(crate) struct MoveSource {
+    engine: ImageSource,
+    step: Step,
+    direct: DirectConnections,
+    start_time: Instant,
+    /// Since when new direct connections wait.
+    admission_pause_time: Option<Instant>,
+    wake: Waker,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Copying,
+    RoundEnded {
+        should_freeze: bool,
+    },
+    /// The next round starts at this time, and after the target has applied the last one.
+    Waiting(Instant),
+    Converged,
+    Freezing,
+    Frozen,
+    /// The engine has given up, and the program runs.
+    Resumed,
+}
+
+impl MoveSource {
+    pub fn start(
+        context: &mut Context,
+        header: &Header,
+        program: &Program,
+        direct: DirectConnections,
+        wake: Waker,
+    ) -> Result<Self> {
+        context.copy_part(HEADER_PART_KEY, Some(&postcard::to_vec(&(FORMAT_VERSION, header))?));
+        let engine = ImageSource::start(program, wake.clone())?;
+        let (step, start_time) = (Step::Copying, Instant::now());
+        Ok(Self { engine, step, direct, start_time, admission_pause_time: None, wake })
+    }
+
+    /// Copies rounds until the engine has converged and no direct connection is open.
+    pub fn poll_prepare(&mut self, context: &mut Context, relays: &mut RelayTable) -> Poll<Result> {
+        self.handle_events(context, relays)?;
+        match self.step {
+            Step::RoundEnded { should_freeze } => {
+                if should_freeze && self.poll_direct_connections(context)?.is_ready() {
+                    self.step = Step::Converged;
+                } else {
+                    let delay =
+                        if should_freeze { CONNECTION_POLL_INTERVAL } else { Duration::ZERO };
+                    self.step = Step::Waiting(context.now() + delay);
+                    context.repeat_prepare_before_pause();
+                }
+                return Poll::Ready(Ok(()));
+            }
+            Step::Waiting(time) if time > context.now() => {
+                context.set_timer(WAKE_KEY.into(), time - context.now());
+            }
+            Step::Waiting(_) => {
+                self.step = Step::Copying;
+                self.engine.start_round();
+            }
+            _ => {}
+        }
+        Poll::Pending
+    }
+
+    pub fn poll_freeze(&mut self, context: &mut Context, relays: &mut RelayTable) -> Poll<Result> {
+        if self.step == Step::Converged {
+            self.step = Step::Freezing;
+            self.engine.freeze(relays.suspend_relays());
+        }
+        self.handle_events(context, relays)?;
+        if self.step == Step::Frozen { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Returns once the program runs, and the relays may use their sockets.
+    pub fn abort(mut self, relays: &mut RelayTable) {
+        self.engine.thaw();
+        let has_suspended_relays = self.is_paused();
+        while has_suspended_relays && self.step != Step::Resumed {
+            match self.engine.poll_event() {
+                Some(SourceEvent::Detached(connections)) => relays.detach_connections(connections),
+                Some(SourceEvent::Resumed(_)) => self.step = Step::Resumed,
+                Some(_) => {}
+                None => thread::sleep(THAW_POLL_INTERVAL),
+            }
+        }
+        self.direct.resume_admission();
+    }
+
+    /// Returns whether another instance may have the program's latest state.
+    pub fn is_frozen(&self) -> bool {
+        self.step == Step::Frozen
+    }
+
+    /// Kills the frozen program.
+    pub fn release(self) {
+        self.engine.release();
+    }
+
+    fn is_paused(&self) -> bool {
+        matches!(self.step, Step::Freezing | Step::Frozen)
+    }
+
+    fn handle_events(&mut self, context: &mut Context, relays: &mut RelayTable) -> Result {
+        let had_space = context.copy_backlog_bytes() < MAX_BACKLOG_BYTES;
+        while context.copy_backlog_bytes() < MAX_BACKLOG_BYTES {
+            match self.engine.poll_event() {
+                None => return Ok(()),
+                Some(SourceEvent::Record(record)) => {
+                    context.copy_part(RECORD_PART_KEY, Some(&record))
+                }
+                Some(SourceEvent::RoundEnded(summary)) => {
+                    tracing::debug!(?summary, "copied a round of the image");
+                    self.step = Step::RoundEnded { should_freeze: summary.should_freeze };
+                }
+                Some(SourceEvent::Detached(connections)) => relays.detach_connections(connections),
+                Some(SourceEvent::Frozen) => self.step = Step::Frozen,
+                Some(SourceEvent::Resumed(error)) => {
+                    self.step = Step::Resumed;
+                    let error = error.unwrap_or(ImageError::Failed("the capture has ended".into()));
+                    return Err(convert_error(error));
+                }
+            }
+        }
+        // If the socket takes the whole backlog now, it has no event that would cause a turn.
+        if had_space {
+            (self.wake)();
+        }
+        Ok(())
+    }
+
+    /// Waits for the connections that are older than the move, and then briefly for all others.
+    fn poll_direct_connections(&mut self, context: &mut Context) -> Poll<Result> {
+        let is_forced = context.is_move_forced();
+        let (elapsed_time, min_age, timeout) = match self.admission_pause_time {
+            None => {
+                (self.start_time.elapsed(), self.start_time.elapsed(), DIRECT_CONNECTION_TIMEOUT)
+            }
+            Some(time) => (time.elapsed(), Duration::ZERO, ADMISSION_PAUSE_TIMEOUT),
+        };
+        let peers = self.direct.list_peers(min_age);
+        if self.admission_pause_time.is_none() && (peers.is_empty() || is_forced) {
+            self.admission_pause_time = Some(Instant::now());
+        } else if let Some(cause) = describe_peers(&peers).filter(|_| elapsed_time >= timeout) {
+            if !is_forced {
+                return Poll::Ready(Err(MoveRefusal(cause).into()));
+            }
+            tracing::warn!(?peers, "resetting the program's direct connections for a forced move");
+            self.direct.reset_connections();
+        }
+        if self.admission_pause_time.is_some() && self.direct.pause_admission() {
+            return Poll::Ready(Ok(()));
+        }
+        Poll::Pending
+    }
+}

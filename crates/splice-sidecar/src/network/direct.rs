@@ -1,0 +1,211 @@
+//! Connections between the child and a socket of the host. They cannot follow a move.
+
+use std::{
+    cell::Cell,
+    collections::BTreeSet,
+    fmt, io,
+    net::SocketAddr,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use slab::Slab;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
+    net::{
+        TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::Notify,
+};
+
+const BUFFER_BYTES: usize = 32 << 10;
+/// The child's own probes end at the sidecar, so the sidecar detects a peer that has vanished.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(60))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(6);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Peer {
+    Destination(SocketAddr),
+    /// A client of this exposed address.
+    Exposed(SocketAddr),
+    /// A DNS query to this server has no answer yet.
+    Resolver(SocketAddr),
+}
+
+/// The open direct connections, which the event loop and the relay's thread share.
+#[derive(Clone, Default)]
+pub(crate) struct DirectConnections(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    table: Mutex<Table>,
+    reset_requested: Notify,
+    admission_resumed: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    entries: Slab<(Peer, Instant)>,
+    is_admission_paused: bool,
+}
+
+/// Lists a connection until it is dropped.
+pub(super) struct Registration {
+    connections: DirectConnections,
+    key: usize,
+}
+
+impl DirectConnections {
+    /// Returns the peers of the connections that are at least `min_age` old.
+    pub fn list_peers(&self, min_age: Duration) -> Vec<Peer> {
+        let table = self.0.table.lock();
+        let entries = table.entries.iter().map(|(_, entry)| entry);
+        let peers = entries.filter(|(_, time)| time.elapsed() >= min_age).map(|&(peer, _)| peer);
+        Vec::from_iter(peers.collect::<BTreeSet<_>>())
+    }
+
+    /// Makes new connections wait, for a move. Returns whether none is open.
+    pub fn pause_admission(&self) -> bool {
+        let mut table = self.0.table.lock();
+        table.is_admission_paused = true;
+        table.entries.is_empty()
+    }
+
+    pub fn resume_admission(&self) {
+        self.0.table.lock().is_admission_paused = false;
+        self.0.admission_resumed.notify_waiters();
+    }
+
+    /// Resets both ends of every open connection.
+    pub fn reset_connections(&self) {
+        self.0.reset_requested.notify_waiters();
+    }
+
+    pub(super) fn wait_until_closed(&self, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        while !self.0.table.lock().entries.is_empty() && Instant::now() < deadline {
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    pub(super) fn register_connection(&self, peer: Peer) -> Registration {
+        let key = self.0.table.lock().entries.insert((peer, Instant::now()));
+        Registration { connections: self.clone(), key }
+    }
+
+    /// Like [`Self::register_connection`], but waits while admission is paused.
+    pub(super) async fn admit_connection(&self, peer: Peer) -> Registration {
+        loop {
+            let resumption = self.0.admission_resumed.notified();
+            {
+                let mut table = self.0.table.lock();
+                if !table.is_admission_paused {
+                    let key = table.entries.insert((peer, Instant::now()));
+                    return Registration { connections: self.clone(), key };
+                }
+            }
+            resumption.await;
+        }
+    }
+}
+
+impl Registration {
+    /// Runs `future`, unless [`DirectConnections::reset_connections`] is called first.
+    pub async fn run_until_reset<T>(
+        &self,
+        future: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        tokio::select! {
+            result = future => result,
+            () = self.connections.0.reset_requested.notified() => {
+                Err(io::ErrorKind::ConnectionReset.into())
+            }
+        }
+    }
+
+    /// Relays bytes, half-closes and resets in both directions.
+    pub async fn relay_bytes(self, mut child: TcpStream, mut host: TcpStream) {
+        let result = self.run_until_reset(copy_both_directions(&mut child, &mut host)).await;
+        for socket in [child, host].iter().filter(|_| result.is_err()) {
+            let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
+        }
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.connections.0.table.lock().entries.remove(self.key);
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Destination(address) => write!(formatter, "a connection to {address}"),
+            Self::Exposed(address) => write!(formatter, "a client of the exposed port {address}"),
+            Self::Resolver(address) => write!(formatter, "an unanswered DNS query to {address}"),
+        }
+    }
+}
+
+async fn copy_both_directions(child: &mut TcpStream, host: &mut TcpStream) -> io::Result<()> {
+    SockRef::from(&*host).set_tcp_keepalive(&KEEPALIVE)?;
+    // A child that has closed its socket resets a probe, which ends the wait for the peer's FIN.
+    SockRef::from(&*child).set_tcp_keepalive(&KEEPALIVE)?;
+    child.set_nodelay(true)?;
+    host.set_nodelay(true)?;
+    let ((mut child_reader, child_writer), (mut host_reader, host_writer)) =
+        (child.split(), host.split());
+    let (child_error, host_error) = (Cell::new(None), Cell::new(None));
+    let mut download =
+        Box::pin(copy_bytes(&mut host_reader, child_writer, &host_error, &child_error));
+    let mut has_download_ended = false;
+    {
+        let mut upload =
+            Box::pin(copy_bytes(&mut child_reader, host_writer, &child_error, &host_error));
+        loop {
+            tokio::select! {
+                result = &mut upload => break result?,
+                result = &mut download, if !has_download_ended => has_download_ended = result.map(|()| true)?,
+            }
+        }
+    }
+    if !has_download_ended {
+        tokio::select! {
+            result = download => result?,
+            _ = child_reader.ready(Interest::ERROR) => return Err(io::ErrorKind::ConnectionReset.into()),
+        }
+    }
+    child_error.get().or(host_error.get()).map_or(Ok(()), |kind| Err(kind.into()))
+}
+
+/// A failed write only records its error in `writer_error`. The opposite direction first delivers
+/// what that peer had sent, and then finds the error as its `reader_error`.
+async fn copy_bytes(
+    reader: &mut ReadHalf<'_>,
+    mut writer: WriteHalf<'_>,
+    reader_error: &Cell<Option<io::ErrorKind>>,
+    writer_error: &Cell<Option<io::ErrorKind>>,
+) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    while reader.read_buf(&mut buffer).await? > 0 {
+        if let Err(error) = writer.write_all(&buffer).await {
+            writer_error.set(Some(error.kind()));
+            return Ok(());
+        }
+        buffer.clear();
+    }
+    if reader_error.get() == Some(io::ErrorKind::ConnectionReset) {
+        return Err(io::ErrorKind::ConnectionReset.into());
+    }
+    // This fails only after a reset, which the opposite direction reports.
+    let _ = writer.shutdown().await;
+    Ok(())
+}

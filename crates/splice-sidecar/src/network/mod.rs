@@ -1,0 +1,163 @@
+//! Connects the child's network namespace with the host's network.
+//!
+//! The child's own connections and datagrams are repeated from the host, so they have the host's
+//! source address and reach, its loopback included. A thread does that, because a server already
+//! connects while it starts. See `journal/child-namespaces.md`.
+
+pub(crate) mod socket_table;
+
+mod direct;
+mod exposed;
+mod outbound_tcp;
+mod outbound_udp;
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
+    rc::Rc,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use etherparse::{NetSlice, SlicedPacket, TransportSlice};
+use splice_namespace::{
+    SocketFactory,
+    network::{PacketId, PacketQueue, Verdict},
+};
+use tokio::{sync::mpsc, task::LocalSet};
+
+pub(crate) use self::direct::{DirectConnections, Peer};
+use self::{outbound_tcp::TcpOutbound, outbound_udp::UdpOutbound};
+
+/// How long the child's last output may take to leave the host after its exit.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait after an error that may persist, such as a full descriptor table.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The thread ends when this is dropped.
+pub(crate) struct HostRelay {
+    direct: DirectConnections,
+    exposed_addresses: mpsc::UnboundedSender<SocketAddr>,
+}
+
+/// What the thread's tasks share.
+struct Network {
+    sockets: SocketFactory,
+    queue: PacketQueue,
+    direct: DirectConnections,
+}
+
+/// The addresses of a packet that the child has sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Flow {
+    source: SocketAddr,
+    destination: SocketAddr,
+}
+
+impl HostRelay {
+    pub fn start(sockets: &SocketFactory) -> Result<Self> {
+        let queue = PacketQueue::open(sockets).context(
+            "cannot open the packet queue, which needs the kernel module nfnetlink_queue",
+        )?;
+        let listeners = outbound_tcp::open_listeners(sockets)
+            .context("cannot listen for the child's connections")?;
+        let direct = DirectConnections::default();
+        let network = Network { sockets: sockets.clone(), queue, direct: direct.clone() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (exposed_addresses, receiver) = mpsc::unbounded_channel();
+        thread::Builder::new().name("host-relay".into()).spawn(move || {
+            let relay = relay_packets(Arc::new(network), listeners, receiver);
+            if let Err(error) = LocalSet::new().block_on(&runtime, relay) {
+                tracing::error!(%error, "cannot relay the child's own connections any more");
+            }
+        })?;
+        Ok(Self { direct, exposed_addresses })
+    }
+
+    pub fn direct(&self) -> &DirectConnections {
+        &self.direct
+    }
+
+    /// Relays the connections to the host's `address` to the same port of the child.
+    pub fn expose_port(&self, address: SocketAddr) {
+        let _ = self.exposed_addresses.send(address);
+    }
+}
+
+impl Drop for HostRelay {
+    fn drop(&mut self) {
+        self.direct.wait_until_closed(FLUSH_TIMEOUT);
+    }
+}
+
+impl Network {
+    fn send_verdict(&self, id: PacketId, verdict: Verdict) {
+        if let Err(error) = self.queue.send_verdict(id, verdict) {
+            tracing::warn!(%error, ?verdict, "cannot answer a packet of the child");
+        }
+    }
+}
+
+async fn relay_packets(
+    network: Arc<Network>,
+    listeners: Vec<std::net::TcpListener>,
+    mut exposed_addresses: mpsc::UnboundedReceiver<SocketAddr>,
+) -> io::Result<()> {
+    let tcp = TcpOutbound::start(network.clone(), listeners)?;
+    let udp = Rc::new(UdpOutbound::new(network.clone()));
+    let (queue, mut buffer) =
+        (splice_node::register_descriptor(network.queue.as_fd())?, Vec::new());
+    loop {
+        let mut readiness = tokio::select! {
+            readiness = queue.readable() => readiness?,
+            address = exposed_addresses.recv() => {
+                let Some(address) = address else { return Ok(()) };
+                tokio::task::spawn_local(exposed::serve_port(network.clone(), address));
+                continue;
+            }
+        };
+        match network.queue.receive_packet(&mut buffer) {
+            Ok((id, packet)) => match parse_packet(packet) {
+                Some((flow, None)) => tcp.handle_syn(id, flow),
+                Some((flow, Some(payload))) => network.send_verdict(id, udp.send(flow, payload)),
+                None => network.send_verdict(id, Verdict::Discard),
+            },
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => readiness.clear_ready(),
+            Err(error) => return Err(error),
+        }
+        tokio::task::consume_budget().await;
+    }
+}
+
+/// Also returns the payload of a datagram. Any other packet is a SYN.
+fn parse_packet(packet: &[u8]) -> Option<(Flow, Option<&[u8]>)> {
+    let packet = SlicedPacket::from_ip(packet).ok()?;
+    let (source, destination): (IpAddr, IpAddr) = match packet.net? {
+        NetSlice::Ipv4(ip) => (ip.header().source().into(), ip.header().destination().into()),
+        NetSlice::Ipv6(ip) => (ip.header().source().into(), ip.header().destination().into()),
+        _ => return None,
+    };
+    let (source_port, destination_port, payload) = match packet.transport? {
+        TransportSlice::Tcp(tcp) => (tcp.source_port(), tcp.destination_port(), None),
+        TransportSlice::Udp(udp) => {
+            (udp.source_port(), udp.destination_port(), Some(udp.payload()))
+        }
+        _ => return None,
+    };
+    let (source, destination) = ((source, source_port), (destination, destination_port));
+    Some((Flow { source: source.into(), destination: destination.into() }, payload))
+}
+
+/// Returns the verdict that gives the child the `error` of the host's attempt.
+fn convert_error(error: &io::Error) -> Verdict {
+    match error.kind() {
+        io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset => Verdict::Refuse,
+        io::ErrorKind::HostUnreachable => Verdict::HostUnreachable,
+        // The child's own timer decides.
+        io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => Verdict::Discard,
+        _ => Verdict::NetworkUnreachable,
+    }
+}

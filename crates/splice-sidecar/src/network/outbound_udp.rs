@@ -1,0 +1,210 @@
+//! The datagrams that the child sends, name resolution included.
+//!
+//! Each socket of the child gets one socket on the host, which any peer may answer. Answers enter
+//! the namespace through a raw socket, so their source needs no port there.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    io,
+    mem::MaybeUninit,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::fd::AsFd,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use etherparse::PacketBuilder;
+use socket2::{Domain, SockRef, Socket, Type};
+use splice_io::socket::set_integer_option;
+use splice_namespace::network::Verdict;
+use tokio::{
+    io::Interest,
+    net::UdpSocket,
+    task::{AbortHandle, spawn_local},
+    time::timeout,
+};
+
+use super::{
+    Flow, Network, convert_error,
+    direct::{Peer, Registration},
+};
+use crate::forward::is_reserved_address;
+
+const DNS_PORT: u16 = 53;
+/// As the mapping of a NAT, by RFC 4787.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A query has a socket of its own, and delays a move until it is answered or this old.
+const DNS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A further socket replaces the least recently used one.
+const MAX_MAPPING_COUNT: usize = 1024;
+const MAX_DATAGRAM_BYTES: usize = 0xffff;
+const HOP_LIMIT: u8 = 64;
+
+pub(super) struct UdpOutbound {
+    network: Arc<Network>,
+    /// Keyed by the address of the child's socket.
+    mappings: RefCell<HashMap<SocketAddr, (Rc<Mapping>, AbortHandle)>>,
+    /// Keyed by whether they are IPv6.
+    raw_sockets: RefCell<HashMap<bool, Socket>>,
+    buffer: RefCell<Vec<u8>>,
+}
+
+struct Mapping {
+    child_address: SocketAddr,
+    socket: UdpSocket,
+    use_time: Cell<Instant>,
+    is_only_dns: Cell<bool>,
+    unanswered_queries: RefCell<Vec<Registration>>,
+}
+
+impl UdpOutbound {
+    pub fn new(network: Arc<Network>) -> Self {
+        let buffer = vec![0; MAX_DATAGRAM_BYTES].into();
+        Self { network, mappings: RefCell::default(), raw_sockets: RefCell::default(), buffer }
+    }
+
+    /// Sends `payload` from the host, and returns the verdict on the child's packet.
+    pub fn send(self: &Rc<Self>, flow: Flow, payload: &[u8]) -> Verdict {
+        if is_reserved_address(flow.destination.ip()) {
+            return Verdict::Refuse;
+        }
+        let result = self.find_or_open_mapping(flow.source).and_then(|mapping| {
+            mapping.use_time.set(Instant::now());
+            let socket = SockRef::from(&mapping.socket);
+            // The first attempt may only report the error of an earlier datagram.
+            socket.send_to(payload, &flow.destination.into()).or_else(|error| {
+                self.report_errors(&mapping, &error);
+                socket.send_to(payload, &flow.destination.into())
+            })?;
+            if flow.destination.port() == DNS_PORT {
+                let query =
+                    self.network.direct.register_connection(Peer::Resolver(flow.destination));
+                mapping.unanswered_queries.borrow_mut().push(query);
+            } else {
+                mapping.is_only_dns.set(false);
+            }
+            Ok(())
+        });
+        result.map_or_else(|error| convert_error(&error), |()| Verdict::Discard)
+    }
+
+    fn find_or_open_mapping(self: &Rc<Self>, child_address: SocketAddr) -> io::Result<Rc<Mapping>> {
+        let mut mappings = self.mappings.borrow_mut();
+        if let Some((mapping, _)) = mappings.get(&child_address) {
+            return Ok(mapping.clone());
+        }
+        if mappings.len() >= MAX_MAPPING_COUNT
+            && let Some((oldest, _)) = mappings.values().min_by_key(|it| it.0.use_time.get())
+            && let address = oldest.child_address
+            && let Some((_, task)) = mappings.remove(&address)
+        {
+            task.abort();
+        }
+        let mapping = Rc::new(Mapping {
+            child_address,
+            socket: open_host_socket(child_address.is_ipv6())?,
+            use_time: Instant::now().into(),
+            is_only_dns: true.into(),
+            unanswered_queries: RefCell::default(),
+        });
+        let task = spawn_local(self.clone().relay_answers(mapping.clone()));
+        mappings.insert(child_address, (mapping.clone(), task.abort_handle()));
+        Ok(mapping)
+    }
+
+    async fn relay_answers(self: Rc<Self>, mapping: Rc<Mapping>) {
+        while mapping.use_time.get().elapsed() < IDLE_TIMEOUT {
+            let interest = Interest::READABLE | Interest::ERROR;
+            let receive = mapping.socket.async_io(interest, || self.relay_answer(&mapping));
+            match timeout(DNS_TIMEOUT, receive).await {
+                Ok(result) => {
+                    result.unwrap_or_else(|error| self.report_errors(&mapping, &error));
+                    let mut queries = mapping.unanswered_queries.borrow_mut();
+                    if queries.pop().is_some() && queries.is_empty() && mapping.is_only_dns.get() {
+                        break;
+                    }
+                }
+                Err(_) => mapping.unanswered_queries.borrow_mut().clear(),
+            }
+        }
+        self.mappings.borrow_mut().remove(&mapping.child_address);
+    }
+
+    fn relay_answer(&self, mapping: &Mapping) -> io::Result<()> {
+        let mut buffer = self.buffer.borrow_mut();
+        let flags = rustix::net::RecvFlags::empty();
+        let (byte_count, _, source) =
+            rustix::net::recvfrom(&mapping.socket, &mut buffer[..], flags)?;
+        mapping.use_time.set(Instant::now());
+        if let Some(source) = source.and_then(|source| SocketAddr::try_from(source).ok()) {
+            let flow = Flow { source, destination: mapping.child_address };
+            self.inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
+        }
+        Ok(())
+    }
+
+    /// Repeats each datagram that got an ICMP error inside the namespace, where it gets one too.
+    fn report_errors(&self, mapping: &Mapping, error: &io::Error) {
+        let socket = SockRef::from(&mapping.socket);
+        while let Ok((_, destination)) =
+            socket.recv_from_with_flags(&mut [MaybeUninit::uninit()], libc::MSG_ERRQUEUE)
+        {
+            if let Some(destination) = destination.as_socket() {
+                let flow = Flow { source: mapping.child_address, destination };
+                self.inject_datagram(flow, &[], convert_error(error));
+            }
+        }
+    }
+
+    /// A failure is the loss of one datagram.
+    fn inject_datagram(&self, flow: Flow, payload: &[u8], verdict: Verdict) {
+        let Flow { source, destination } = flow;
+        let builder = match (source.ip(), destination.ip()) {
+            _ if verdict == Verdict::Discard => return,
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                PacketBuilder::ipv4(from.octets(), to.octets(), HOP_LIMIT)
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                PacketBuilder::ipv6(from.octets(), to.octets(), HOP_LIMIT)
+            }
+            _ => return,
+        };
+        let mut packet = Vec::new();
+        let result = (builder.udp(source.port(), destination.port()).write(&mut packet, payload))
+            .map_err(io::Error::other)
+            .and_then(|()| self.send_raw_packet(destination.ip(), &packet, verdict));
+        if let Err(error) = result {
+            tracing::debug!(%error, %source, %destination, "cannot pass a datagram to the child");
+        }
+    }
+
+    fn send_raw_packet(&self, ip: IpAddr, packet: &[u8], verdict: Verdict) -> io::Result<()> {
+        let (address, mut raw_sockets) = (SocketAddr::new(ip, 0), self.raw_sockets.borrow_mut());
+        let socket = match raw_sockets.remove(&ip.is_ipv6()) {
+            Some(socket) => socket,
+            None => self.network.sockets.create_transparent_socket(
+                Domain::for_address(address),
+                Type::RAW,
+                Some(libc::IPPROTO_RAW.into()),
+                verdict,
+            )?,
+        };
+        let socket = raw_sockets.entry(ip.is_ipv6()).or_insert(socket);
+        socket.set_mark(verdict as u32)?;
+        socket.send_to(packet, &address.into()).map(drop)
+    }
+}
+
+fn open_host_socket(is_ipv6: bool) -> io::Result<UdpSocket> {
+    let (ip, level, option) = match is_ipv6 {
+        true => (IpAddr::from(Ipv6Addr::UNSPECIFIED), libc::SOL_IPV6, libc::IPV6_RECVERR),
+        false => (Ipv4Addr::UNSPECIFIED.into(), libc::SOL_IP, libc::IP_RECVERR),
+    };
+    let socket = std::net::UdpSocket::bind((ip, 0))?;
+    socket.set_nonblocking(true)?;
+    socket.set_broadcast(true)?;
+    set_integer_option(socket.as_fd(), level, option, 1)?;
+    UdpSocket::from_std(socket)
+}

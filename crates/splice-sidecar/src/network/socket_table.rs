@@ -1,0 +1,114 @@
+//! Lists TCP sockets by `sock_diag`. Unlike `/proc/net/tcp`, that skips unrelated connections.
+
+use std::{
+    io::Read,
+    net::{IpAddr, SocketAddr},
+};
+
+use anyhow::{Result, bail};
+use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_sock_diag::{
+    SockDiagMessage,
+    constants::{AF_INET, AF_INET6, AF_NETLINK, IPPROTO_TCP},
+    inet::{ExtensionFlags, InetRequest, SocketId, StateFlags, nlas::Nla},
+};
+use socket2::{Socket, Type};
+use splice_namespace::SocketFactory;
+
+const NETLINK_SOCK_DIAG: i32 = 4;
+/// The kernel fills no netlink datagram past this size.
+const DATAGRAM_BYTES: usize = 32 << 10;
+
+/// The sockets of one network namespace.
+pub(crate) struct SocketTable {
+    socket: Socket,
+    families: Vec<(u8, SocketId)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SocketEntry {
+    pub address: SocketAddr,
+    pub is_v6_only: bool,
+    pub inode: u64,
+}
+
+impl SocketEntry {
+    /// Returns whether this listener gets the connections to its port at `ip`.
+    pub fn accepts_ip(&self, ip: IpAddr) -> bool {
+        match self.address.ip().to_canonical() {
+            own_ip if !own_ip.is_unspecified() => own_ip == ip,
+            IpAddr::V4(_) => ip.is_ipv4(),
+            IpAddr::V6(_) => ip.is_ipv6() || !self.is_v6_only,
+        }
+    }
+}
+
+impl SocketTable {
+    /// Without `sockets`, the namespace is the host's.
+    pub fn open(sockets: Option<&SocketFactory>) -> Result<Self> {
+        let (domain, protocol) = (i32::from(AF_NETLINK).into(), Some(NETLINK_SOCK_DIAG.into()));
+        let socket = match sockets {
+            Some(sockets) => sockets.create_socket(domain, Type::DGRAM, protocol),
+            None => Socket::new(domain, Type::DGRAM, protocol),
+        };
+        let mut families = vec![(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())];
+        families.truncate(1 + usize::from(sockets.is_none_or(SocketFactory::has_ipv6)));
+        Ok(Self { socket: socket?, families })
+    }
+
+    pub fn list_listeners(&self, port: u16) -> Result<Vec<SocketEntry>> {
+        self.list_sockets(StateFlags::LISTEN, port)
+    }
+
+    /// Returns whether a socket at `source` waits for the answer to its SYN.
+    pub fn is_connecting(&self, source: SocketAddr) -> Result<bool> {
+        Ok(!self.list_sockets(StateFlags::SYN_SENT, source.port())?.is_empty())
+    }
+
+    fn list_sockets(&self, states: StateFlags, port: u16) -> Result<Vec<SocketEntry>> {
+        let mut entries = Vec::new();
+        for (family, socket_id) in self.families.clone() {
+            let socket_id = SocketId { source_port: port, ..socket_id };
+            let extensions = ExtensionFlags::empty();
+            let request = InetRequest {
+                family,
+                protocol: IPPROTO_TCP,
+                extensions,
+                states: states.clone(),
+                socket_id,
+            };
+            self.dump_sockets(request, &mut entries)?;
+        }
+        entries.retain(|entry| entry.address.port() == port);
+        Ok(entries)
+    }
+
+    fn dump_sockets(&self, request: InetRequest, entries: &mut Vec<SocketEntry>) -> Result<()> {
+        let mut message = NetlinkMessage::from(SockDiagMessage::InetRequest(request));
+        message.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
+        message.finalize();
+        let mut buffer = [0; DATAGRAM_BYTES];
+        message.serialize(&mut buffer);
+        self.socket.send(&buffer[..message.buffer_len()])?;
+        loop {
+            let byte_count = (&self.socket).read(&mut buffer)?;
+            let mut datagram = &buffer[..byte_count];
+            while !datagram.is_empty() {
+                let message = NetlinkMessage::deserialize(datagram)?;
+                datagram = &datagram[message.header.length as usize..];
+                match message.payload {
+                    NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
+                        let id = &response.header.socket_id;
+                        entries.push(SocketEntry {
+                            address: (id.source_address, id.source_port).into(),
+                            is_v6_only: response.nlas.contains(&Nla::SkV6Only(true)),
+                            inode: response.header.inode.into(),
+                        });
+                    }
+                    NetlinkPayload::Done(_) => return Ok(()),
+                    payload => bail!("unexpected sock_diag response {payload:?}"),
+                }
+            }
+        }
+    }
+}

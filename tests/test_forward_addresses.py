@@ -1,0 +1,72 @@
+"""The addresses that a server behind `splice sidecar --forward` sees of remote clients."""
+
+import ipaddress
+import socket
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+
+from forwarded_server import EvaluatingClient, build_evaluating_command, create_tcp_service
+from lab import Lab, run_lab
+
+ADDRESSES = "client.getpeername()[0], client.getsockname()[0]"
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    directory = tmp_path_factory.mktemp("lab") / "lab"
+    with run_lab(directory, "--control-nodes=1", "--gateways=1", "--hosts=1") as running_lab:
+        yield running_lab
+
+
+def read_addresses(lab: Lab, address: tuple[str, int]) -> tuple[str, str, str]:
+    """Return the client's address, and the peer and local addresses that the server sees."""
+    with lab.enter_namespace("clients-1"), EvaluatingClient(address) as client:
+        return (client.socket.getsockname()[0], *client.evaluate(ADDRESSES))
+
+
+def test_server_sees_the_real_address(lab: Lab) -> None:
+    address = create_tcp_service(lab, "real", build_evaluating_command())
+    client_ip, peer_ip, local_ip = read_addresses(lab, address)
+    assert (peer_ip, local_ip) == (client_ip, "192.0.0.2")
+
+
+def test_client_of_the_other_family_is_not_on_loopback(lab: Lab) -> None:
+    command = build_evaluating_command("--forward=[::1]:0", listen_ip="::1")
+    client_ip, peer_ip, _ = read_addresses(lab, create_tcp_service(lab, "six", command))
+    assert ipaddress.ip_address(peer_ip).packed[-4:] == socket.inet_aton(client_ip)
+
+
+def test_gateway_loopback_is_not_local_to_the_server(lab: Lab) -> None:
+    port = lab.allocate_port()
+    listen = f"--listen=tcp://127.0.0.1:{port}"
+    lab.run_command("service", "create", "proxied", listen, "--", *build_evaluating_command())
+    with lab.enter_namespace("gateway-1"), EvaluatingClient(("127.0.0.1", port)) as client:
+        assert not any(ipaddress.ip_address(ip).is_loopback for ip in client.evaluate(ADDRESSES))
+
+
+def test_outbound_connection_comes_from_the_host(lab: Lab) -> None:
+    address = create_tcp_service(lab, "outbound", build_evaluating_command())
+    with lab.enter_namespace("control-1"):
+        listener = socket.create_server((lab.control_nodes[0].ip, 0))
+    with listener, lab.enter_namespace("clients-1"), EvaluatingClient(address) as client:
+        client.execute(f"outbound = socket.create_connection({listener.getsockname()})")
+        peer, (source_ip, _) = listener.accept()
+        peer.close()
+    assert source_ip == lab.agents[0].ip
+
+
+def test_host_network_avoids_loopback_without_a_route_to_control(lab: Lab) -> None:
+    address = create_tcp_service(lab, "fallback", build_evaluating_command(has_namespaces=False))
+    route = ["unreachable", lab.control_nodes[0].ip]
+    for action in ["add", "delete"]:
+        subprocess.run(["ip", "-n", lab.agents[0].namespace, "route", action, *route], check=True)
+        assert read_addresses(lab, address)[1:] == (lab.agents[0].ip,) * 2
+
+
+def test_host_network_resets_a_client_rather_than_use_loopback(lab: Lab) -> None:
+    command = build_evaluating_command("--forward=[::1]:0", listen_ip="::1", has_namespaces=False)
+    address = create_tcp_service(lab, "fallback-six", command)
+    with pytest.raises(ConnectionError):
+        read_addresses(lab, address)
