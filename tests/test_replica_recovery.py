@@ -94,7 +94,17 @@ def test_replica_runs_the_last_handlers(cluster: Cluster, tmp_path: Path) -> Non
     assert (tmp_path / "result").read_text() == "won closed finished"
 
 
-@pytest.mark.parametrize("fault", ["snapshot", "restore", "hang", "exit"])
+@pytest.mark.parametrize(
+    ("fault", "expected"), [("snapshot", "snapshot closed finished"), ("hang", "hang finished")]
+)
+def test_holder_runs_the_last_handlers_if_the_replica_gets_no_state(
+    cluster: Cluster, tmp_path: Path, fault: str, expected: str
+) -> None:
+    kill_finishing_holder(cluster, tmp_path / "result", fault)
+    assert (tmp_path / "result").read_text() == expected
+
+
+@pytest.mark.parametrize("fault", ["restore", "exit"])
 def test_last_output_needs_no_state(cluster: Cluster, tmp_path: Path, fault: str) -> None:
     result_file = tmp_path / "result"
     kill_finishing_holder(cluster, result_file, fault)

@@ -5,18 +5,26 @@ use std::time::Instant;
 use splice_proto::{id::TunnelId, tunnel::Tunnel};
 
 use super::Context;
-use crate::{HttpResponse, Result, Service};
+use crate::{CloseReason, HttpResponse, Result, Service, StopReason};
 
 pub(crate) struct Finish {
     /// Clients that have not taken their output by then are reset.
     pub(crate) deadline: Instant,
     /// The tunnels that have not been idle since the finish.
     undrained_tunnels: Vec<TunnelId>,
-    /// The service finished in the holder that this replica replaces, and its state is lost.
-    is_inherited: bool,
+    service_state: ServiceState,
 }
 
-/// Takes the events of a replica that continues a finish, whose own service has no state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ServiceState {
+    Running,
+    /// The service finished in the holder that this replica replaces, and its state is lost.
+    Lost,
+    /// `handle_stop` has run, although clients may still be taking their output.
+    Stopped,
+}
+
+/// Takes the events of a finish whose service has stopped or has no state.
 pub(crate) struct FinishedService;
 
 impl Service for FinishedService {
@@ -40,7 +48,7 @@ impl Context {
         if self.is_finishing() {
             return;
         }
-        self.start_finish(false);
+        self.start_finish(ServiceState::Running);
         let mut streams: Vec<_> = (self.table.streams.iter())
             .map(|(&stream, state)| (stream, state.framing.is_incomplete_request()))
             .collect();
@@ -64,19 +72,42 @@ impl Context {
 
     /// Continues the finish of a checkpoint, whose streams are already closed.
     pub(crate) fn inherit_finish(&mut self, has_state: bool) {
-        self.start_finish(!has_state);
+        self.start_finish(if has_state { ServiceState::Running } else { ServiceState::Lost });
     }
 
-    pub(crate) fn is_finish_inherited(&self) -> bool {
-        self.finish.as_ref().is_some_and(|finish| finish.is_inherited)
+    /// Returns whether [`FinishedService`] takes the events.
+    pub(crate) fn is_finishing_without_service(&self) -> bool {
+        self.finish.as_ref().is_some_and(|it| it.service_state != ServiceState::Running)
     }
 
-    fn start_finish(&mut self, is_inherited: bool) {
+    pub(crate) fn has_finished_service_stopped(&self) -> bool {
+        self.finish.as_ref().is_some_and(|it| it.service_state == ServiceState::Stopped)
+    }
+
+    /// Runs the remaining close handlers and `handle_stop` now, instead of after the last output.
+    pub(crate) fn stop_finished_service(&mut self, service: &mut impl Service) {
+        if self.is_finishing_without_service() {
+            return;
+        }
+        self.dispatch_resumption(service);
+        self.resumption = None;
+        let mut connections: Vec<_> = self.table.connections.keys().copied().collect();
+        connections.sort_unstable();
+        for id in connections {
+            self.call_service(|it| service.handle_connection_close(it, id, CloseReason::Finished));
+        }
+        if let Some(finish) = &mut self.finish {
+            finish.service_state = ServiceState::Stopped;
+            service.handle_stop(StopReason::Retired);
+        }
+    }
+
+    fn start_finish(&mut self, service_state: ServiceState) {
         self.holder.announce_finish();
         self.finish = Some(Finish {
             deadline: self.now + self.options.finish_timeout,
             undrained_tunnels: self.holder.tunnels().map(Tunnel::id).collect(),
-            is_inherited,
+            service_state,
         });
     }
 

@@ -146,7 +146,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Makes the last call of the service, unless that has happened, and closes the mailbox.
     pub(super) fn stop_service(&mut self, reason: StopReason) {
-        if self.tasks.take().is_some() {
+        if self.tasks.take().is_some() && !self.context.has_finished_service_stopped() {
             self.service.handle_stop(reason);
         }
     }

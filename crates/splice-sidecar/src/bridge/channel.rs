@@ -11,11 +11,18 @@ use std::{
         },
     },
     process,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
 use bytes::{Buf, BytesMut};
-use rustix::{buffer::spare_capacity, io::Errno, net::sockopt::socket_peercred, process::geteuid};
+use rustix::{
+    buffer::spare_capacity,
+    event::{PollFd, PollFlags, poll},
+    io::Errno,
+    net::sockopt::socket_peercred,
+    process::geteuid,
+};
 
 use super::{
     frame::{Event, Frame},
@@ -94,6 +101,19 @@ impl Channel {
             self.output = BytesMut::new();
         }
         Ok(())
+    }
+
+    /// Writes all output, and blocks for at most `timeout`.
+    pub fn flush_output(&mut self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            self.write_output()?;
+            let remaining = deadline.saturating_duration_since(Instant::now());
+            if self.output.is_empty() || remaining.is_zero() {
+                return Ok(());
+            }
+            poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&remaining.try_into()?))?;
+        }
     }
 
     /// Reads only the bytes that are queued now, so a fast writer cannot starve the event loop.

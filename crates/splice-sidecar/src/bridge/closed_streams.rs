@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, mem, net::IpAddr};
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use splice_sdk::{ClientId, Context, StreamId, StreamInfo};
 
 /// The charge for a stream's unfinished handler, beyond its input.
@@ -14,6 +15,7 @@ const HANDLER_BYTES: usize = 4 << 10;
 /// A connection is paused at this many such streams. A library closes one that has 1,024.
 const MAX_STREAMS_PER_CONNECTION: usize = 512;
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct ClosedStreams {
     limit_bytes: usize,
     /// Each stream that opened on this instance, until the service has handled its close.
@@ -26,6 +28,7 @@ pub(super) struct ClosedStreams {
     closed_counts: FxHashMap<ClientId, usize>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Entry {
     address: IpAddr,
     connection: Option<ClientId>,

@@ -4,6 +4,7 @@
 //! every command that the input caused. See `journal/sidecar-backpressure.md`.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use splice_sdk::{Context, Options, StreamId};
 
 use super::frame::{Event, Frame};
@@ -17,6 +18,7 @@ const BACKLOG_DIVISOR: usize = 8;
 /// All quotas together are about this fraction of the memory budget.
 const BUDGET_DIVISOR: usize = 32;
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct InputQuotas {
     /// The open streams that have had input.
     streams: FxHashMap<StreamId, Usage>,
@@ -24,7 +26,7 @@ pub(super) struct InputQuotas {
     pub total_quota_bytes: usize,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Usage {
     /// Input since the stream's last `Pong`.
     pub used_bytes: usize,

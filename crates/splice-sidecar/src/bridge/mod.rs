@@ -355,7 +355,9 @@ impl Service for Bridge {
         let is_finished = self.state.lifecycle != Lifecycle::Running && self.state.was_activated();
         let payload = if is_finished { json!("finished") } else { json!(reason) };
         self.push_json_event(Event::Stop, 0, &payload);
-        let _ = self.channel.write_output();
+        // The closes of a finish may precede `Stop` in the same turn, and fill the socket.
+        let _ =
+            self.channel.flush_output(if is_finished { STOP_WORK_TIMEOUT } else { Duration::ZERO });
         // No takeover waits for a finished service, so it gets the longer timeout.
         let reason = if is_finished { StopReason::Terminated } else { reason };
         let has_work = reason == StopReason::Terminated;
