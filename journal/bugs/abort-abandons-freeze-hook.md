@@ -9,7 +9,7 @@ has it too.
 snapshot inside it.
 
 **Fix.** TypeScript takes a hold, until 3 s after the abort. Python waits for the hook before `handle_abort`, until 0.3 s after the freeze timeout.
-**A slower Python hook is still cancelled** (`tests/known_bugs/scripts/abort_cancels_slow_freeze_hook.py`).
+**A slower Python hook is still cancelled** (a known issue of 0.4.0).
 
 **Rejected or failed.** A grace of 0.8 s: with a hung hook and a `handle_abort` of 0.3 s, an independent tester measured stalls of 2.1 s.
 Both by argument: an unbounded wait stalls every client for a hook that hangs. A hook that
@@ -19,3 +19,5 @@ that rely on the cancellation.
 **Cost.** An abort inside a Python hook stalls clients until the hook ends, at most 1.3 s by default.
 
 **Test.** `test_abort_lets_handle_freeze_finish_before_handle_abort`, and "a snapshot waits for an aborted handleFreeze".
+
+**Since 0.5.0,** [one state machine](../sidecar-state-machine.md) replaces this design, and fixes what was open.

@@ -15,7 +15,16 @@ just the last checkpoint before the finish would have stored a stale result.
 
 **Test.** `test_replica_runs_the_last_handlers` and `test_last_output_needs_no_state`.
 
-**Open.** The replica still runs no handler if the finished process has exited, has failed in `snapshot` or `restore`, or has deferred a
-checkpoint for 1 s. No state then matches the output that clients have seen. Handlers on the last checkpoint before the finish would
-store a wrong result, and waiting for a state would withhold the last output for good. No change was built.
-`tests/known_bugs/scripts/failed_finish_skips_handlers.py` shows the failed `snapshot`.
+**Left open in 0.4.0.** The replica ran no handler if the finished process had failed in `snapshot`, or had deferred a checkpoint
+for 1 s. No state that the replica can get matches the output that clients have seen.
+
+**Second fix.** The holder still has that state. So it runs its close handlers and `handle_stop` before the checkpoint that discards
+the state. A failover before that checkpoint returns to before the finish, and one after it has nothing left to run.
+
+**Rejected.** A result argument for `finish_service`, replicated in the `Finish` record: it would help only programs that are rewritten for it.
+Stopping every replicated service this early: each match's last output would wait for its `handle_stop`.
+
+**Cost.** In these cases the last output waits for `handle_stop`, which waits 2 s for a hung handler behind the sidecar. A replica
+whose `restore` fails still runs no handler, as in any failover.
+
+**Test.** `test_holder_runs_the_last_handlers_if_the_replica_gets_no_state`.

@@ -9,4 +9,6 @@
 **Not fixed.** The library cannot tell it from a handler that waits for a database. A shorter wait would interrupt those and close their
 clients, and admitting input would start another handler each time. No change was built. A `handle_freeze` that ends the wait avoids the stall.
 
-**Test.** `tests/known_bugs/scripts/forced_move_waits_for_withheld_input.py`, which is expected to fail.
+**Test.** `tests/test_move_hooks.py`.
+
+**Since 0.5.0,** [one state machine](../sidecar-state-machine.md) replaces this design, and fixes what was open.

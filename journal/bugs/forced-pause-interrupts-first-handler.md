@@ -9,7 +9,7 @@ resets both.
 process.
 
 **Fix.** It also does so if a handler is declared `async`. **A plain function that returns its first awaitable is not
-fixed** (`tests/known_bugs/scripts/forced_pause_interrupts_first_awaitable.py`).
+fixed** (a known issue of 0.4.0).
 
 **Rejected or failed.** Withholding always was the earlier behaviour, and [stalled synchronous
 services](forced-drain-stalls-synchronous-service.md). Carrying the flag in the snapshot changes its format, and
@@ -19,3 +19,5 @@ would still miss the first call.
 
 **Test.** "a forced drain withholds the input of an async handler that has never run", in both languages. The older test
 of a message after the drain now uses a plain function, so that it still reaches the pause.
+
+**Since 0.5.0,** [one state machine](../sidecar-state-machine.md) replaces this design, and fixes what was open.
