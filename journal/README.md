@@ -130,6 +130,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A sidecar instead of language bindings](sidecar.md)
 - [Backpressure through the sidecar](sidecar-backpressure.md)
 - [The lifetime of the sidecar's child](sidecar-child.md)
+- [One state machine for the sidecar's child](sidecar-state-machine.md)
 - [The sidecar's CPU time for each message](sidecar-cpu-time.md)
 - [Asynchronous code in the Python and TypeScript libraries](async-libraries.md)
 - [Adapters for Socket.IO, ws and ASGI](adapters.md)

@@ -203,6 +203,7 @@
 - [A link outage of 40 s reset a partly delivered HTTP request](link-outage-resets-request.md)
 - [The death of a log relay destroyed its service](log-relay-death.md)
 - [A log's rotation lost lines](log-rotation-loses-lines.md)
+- [A long `TMPDIR` kept a sidecar service from starting](long-temporary-directory-stops-sidecar.md)
 - [An accepted removal of a control node destroyed the quorum](member-removal-quorum.md)
 - [A gateway that missed the announcements of a reused address stalled for 15 s more](missed-address-announcement.md)
 - [A timestamp of `performance.now()` or another monotonic clock is wrong after a move](monotonic-timestamps-change.md)
