@@ -290,4 +290,7 @@ pub struct InstanceView {
     /// Control accepts `InstanceReport::TerminationStarted`.
     #[serde(default)]
     pub accepts_termination_deadline: bool,
+    /// The holder's host shuts down or reaches no gateway, so its replica must not prevent a move.
+    #[serde(default)]
+    pub is_holder_departing: bool,
 }

@@ -144,6 +144,7 @@ impl RouteMap {
                 next_replica: None,
                 min_redirect_epoch: None,
                 accepts_termination_deadline: false,
+                is_holder_departing: false,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -181,6 +182,7 @@ impl RouteMap {
             next_replica: service.replication.next_replica.as_ref().map(|it| it.placement),
             min_redirect_epoch: self.cluster.is_version_4().then_some(service.redirects.min_epoch),
             accepts_termination_deadline: self.cluster.is_version_5(),
+            is_holder_departing: service.is_holder_departing(),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

@@ -185,7 +185,8 @@ impl<'a> MovePlanner<'a, '_> {
     /// Turns a move of the policy into a readdress if no other host can take its service.
     fn plan_fallback_readdress(
         &mut self,
-        record: &MoveRecord,
+        service: &'a ServiceRecord,
+        record: &'a MoveRecord,
         source_host: &'a str,
         blocker: Blocker,
     ) -> Option<()> {
@@ -193,7 +194,7 @@ impl<'a> MovePlanner<'a, '_> {
         let cluster = &self.observation.map.cluster;
         let operation = cluster.operations.get(&record.status.operation_id?)?;
         let timeout_ms = match blocker {
-            NoHost | Shutdown(_) | PowerOff(_) => 0,
+            NoHost | NoDomain | Shutdown(_) | PowerOff(_) => 0,
             Address(_) | InstanceLimit(_) | Memory(_) => {
                 POLICY_TARGET_TIMEOUT_MS.min(cluster.policy.policy.as_ref()?.interval_ms / 4)
             }
@@ -205,6 +206,7 @@ impl<'a> MovePlanner<'a, '_> {
             && !self.observation.is_recent(record.due_at_ms, timeout_ms)
             && self.capacity.check_readdress(source_host).is_ok()
         {
+            let blocker = self.describe_host_blocker(service, record, source_host, blocker);
             let reason = format!("a move would wait for {blocker}");
             self.decisions.push(Decision::ConvertToReaddress { move_id: record.id(), reason });
         }
@@ -270,7 +272,7 @@ impl<'a> MovePlanner<'a, '_> {
                 Err(Blocker::TransferBudget(host)) if host == key.1 => continue,
                 Err(Blocker::Pacing) => continue,
                 Err(blocker) => {
-                    self.plan_fallback_readdress(record, &key.1, blocker);
+                    self.plan_fallback_readdress(service, record, &key.1, blocker);
                     blocked_count += 1;
                 }
             }
@@ -419,11 +421,31 @@ impl<'a> MovePlanner<'a, '_> {
 
     fn describe_blocker(&self, service: &'a ServiceRecord, record: &'a MoveRecord) -> String {
         let holder = service.get_holder().filter(|_| service.is_idle() && service.has_agent());
-        let blocker = holder.and_then(|holder| {
-            let result = self.capacity.check_queue(record.status.operation_id, &holder.host);
-            result.and_then(|()| self.select_hosts(service, record, &holder.host)).err()
+        let description = holder.and_then(|holder| {
+            let host = &holder.host;
+            if let Err(blocker) = self.capacity.check_queue(record.status.operation_id, host) {
+                return Some(blocker.to_string());
+            }
+            let blocker = self.select_hosts(service, record, host).err()?;
+            Some(self.describe_host_blocker(service, record, host, blocker))
         });
-        blocker.map_or_else(|| describe_queue_wait(service), |blocker| blocker.to_string())
+        description.unwrap_or_else(|| describe_queue_wait(service))
+    }
+
+    /// Describes an error of [`Self::select_hosts`], and says if it concerns only the next replica.
+    fn describe_host_blocker(
+        &self,
+        service: &'a ServiceRecord,
+        record: &'a MoveRecord,
+        source_host: &'a str,
+        blocker: Blocker,
+    ) -> String {
+        match self.select_host(service, record, source_host) {
+            Ok(_) if !matches!(blocker, Blocker::PowerOff(_)) => {
+                format!("{blocker}, for the target's replica")
+            }
+            _ => blocker.to_string(),
+        }
     }
 
     fn iter_admitted(&self) -> impl Iterator<Item = &'a MoveRecord> {

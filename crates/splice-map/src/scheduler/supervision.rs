@@ -10,7 +10,7 @@ use splice_proto::id::MapVersion;
 use super::Observation;
 use crate::{
     Decision, RecoveryStep,
-    service::{MoveRecord, ServiceRecord},
+    service::{InstanceRecord, MoveRecord, ServiceRecord},
 };
 
 impl Observation<'_> {
@@ -98,9 +98,7 @@ impl Observation<'_> {
         let (status, epoch) = (&record.status, record.target()?.epoch);
         let reason = match status.phase {
             MovePhase::Starting if service.get_ungranted_target().is_some() => {
-                let timeout_ms = self.config.grant_timeout_ms;
-                self.has_elapsed(status.admitted_at_ms?, timeout_ms)
-                    .then(|| format!("the source did not answer within {timeout_ms} ms"))?
+                self.find_grant_failure(service, record)?
             }
             MovePhase::Starting => {
                 let host = &status.target.as_ref()?.host;
@@ -136,6 +134,20 @@ impl Observation<'_> {
             _ => return None,
         };
         Some(Decision::AbandonTarget { service_id: service.id(), epoch, reason })
+    }
+
+    /// Returns why to give up a target that is ready, and waits for its grant.
+    fn find_grant_failure(&self, service: &ServiceRecord, record: &MoveRecord) -> Option<String> {
+        let timeout_ms = self.config.grant_timeout_ms;
+        if !self.has_elapsed(record.status.admitted_at_ms?, timeout_ms) {
+            return self.find_start_silence(service, &service.get_successor()?.host);
+        }
+        Some(match service.get_next_replica().filter(|it| it.pid.is_none()) {
+            Some(InstanceRecord { host, .. }) => {
+                format!("the target's replica on host {host} was not ready in {timeout_ms} ms")
+            }
+            None => format!("the source did not answer within {timeout_ms} ms"),
+        })
     }
 
     /// Gives up a starting instance whose host shuts down, before the SIGTERM makes its start fail.
@@ -187,6 +199,10 @@ impl Observation<'_> {
         if self.has_elapsed(started_at_ms, timeout_ms) {
             return Some(format!("the instance on host {host} was not ready in {timeout_ms} ms"));
         }
+        self.find_start_silence(service, host)
+    }
+
+    fn find_start_silence(&self, service: &ServiceRecord, host: &str) -> Option<String> {
         if !service.has_agent() {
             let is_silent =
                 self.is_instance_silent_for(service.get_successor()?, self.config.node_timeout_ms);

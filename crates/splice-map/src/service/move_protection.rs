@@ -3,6 +3,10 @@
 //!
 //! A target stages only after its replica has stored the checkpoint. So a next replica that control
 //! has listed throughout the grant can be promoted as soon as the move is complete.
+//!
+//! [`ServiceRecord::must_keep_protection`] alone decides whether a move may do without either replica.
+
+use std::collections::BTreeSet;
 
 use splice_api::{AddressPolicy, Directive, MoveMode, OperationKind, ReplicaState};
 use splice_proto::{
@@ -13,6 +17,22 @@ use splice_proto::{
 use super::{InstanceRecord, Location, MoveRecord, ServiceRecord, replica::ReplicaRecord};
 use crate::state::Cluster;
 
+/// Ends the reason of an attempt that would have cost the service its protection.
+const FORCE_HINT: &str = "only a forced move gives up the replica";
+
+impl Cluster {
+    /// Returns whether two uncordoned hosts, live or not, could take a holder and its replica.
+    fn has_hosts_for_replica(&self) -> bool {
+        let domains = self.hosts.values().map(|it| &it.registration.failure_domain);
+        let has_domains = domains.collect::<BTreeSet<_>>().len() > 1;
+        let mut hosts = self.hosts.values().filter(|host| !host.is_cordoned);
+        let Some(first) = hosts.next() else { return false };
+        let domain = &first.registration.failure_domain;
+        hosts
+            .any(|it| !has_domains || domain.is_none() || it.registration.failure_domain != *domain)
+    }
+}
+
 impl InstanceRecord {
     fn supports_move_protection(&self) -> bool {
         self.can_checkpoint_in_move.is_some() && self.replica_support == Some(Ok(()))
@@ -20,6 +40,61 @@ impl InstanceRecord {
 }
 
 impl ServiceRecord {
+    /// Returns whether `record` must wait or abort rather than leave the service without a replica.
+    ///
+    /// That does not hold if staying costs more: the holder has a deadline or reaches no gateway. Nor
+    /// does it hold for an evacuation that leaves no two hosts, because no wait would protect that.
+    pub fn must_keep_protection(&self, record: &MoveRecord, cluster: &Cluster) -> bool {
+        self.needs_next_replica()
+            && self.replication.is_in_sync()
+            && !record.request.force
+            && !self.is_holder_departing()
+            && (!self.must_holder_leave() || cluster.has_hosts_for_replica())
+    }
+
+    pub fn is_holder_departing(&self) -> bool {
+        self.moves.iter().filter_map(|it| it.departure).any(|it| self.is_holder(it.instance_id))
+    }
+
+    /// Returns the active move, if it starts a new instance and must keep the protection.
+    pub fn get_protected_move(&self, cluster: &Cluster) -> Option<&MoveRecord> {
+        self.get_active_move().filter(|record| {
+            cluster.is_version_5()
+                && record.request.mode == MoveMode::Move
+                && self.must_keep_protection(record, cluster)
+        })
+    }
+
+    /// Returns why the attempt of a protected move, whose target is ready, cannot be protected.
+    fn find_protection_gap(&self, cluster: &Cluster) -> Option<String> {
+        self.get_protected_move(cluster)?;
+        let Some(next_replica) = self.get_next_replica() else {
+            return Some("the target has no replica".to_owned());
+        };
+        let instances = [self.get_successor()?, next_replica, self.get_replica()?];
+        if self.get_holder()?.can_checkpoint_in_move == Some(false) {
+            return Some("the service needs Options::checkpoints_during_moves".to_owned());
+        }
+        instances.into_iter().find_map(|instance| {
+            let cause = match instance.replica_support.as_ref()? {
+                Err(refusal) => refusal,
+                Ok(()) if instance.supports_move_protection() => return None,
+                Ok(()) => "its SDK is too old",
+            };
+            Some(format!("the instance on host {} cannot replicate: {cause}", instance.host))
+        })
+    }
+
+    /// Ends the attempt of a protected move that has lost its next replica, or can have none.
+    pub(super) fn abandon_unprotected_attempt(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let target = match self.route.pending {
+            Some(grant) => Some(grant.target).filter(|_| !grant.cancel_requested),
+            None => self.get_ungranted_target(),
+        }?;
+        let reason = format!("{}; {FORCE_HINT}", self.find_protection_gap(cluster)?);
+        self.abandon_attempt(target.epoch, reason, cluster)
+    }
+
     /// Returns whether a target of `record` that does not start may cost the replica. The cause may
     /// be an outage in which no other replica starts either, so the policy and rebalancing keep it,
     /// unless the holder must leave its host.
@@ -28,7 +103,9 @@ impl ServiceRecord {
         let is_automatic = operation.is_some_and(|it| {
             matches!(it.kind, OperationKind::PolicyRound | OperationKind::Rebalance)
         });
-        record.request.mode == MoveMode::Move && (!is_automatic || self.must_holder_leave())
+        record.request.mode == MoveMode::Move
+            && (!is_automatic || self.must_holder_leave())
+            && !(cluster.is_version_5() && self.must_keep_protection(record, cluster))
     }
 
     /// Returns whether the replica is all that survives the holder's deadline if no target starts.
@@ -84,11 +161,19 @@ impl ServiceRecord {
         }
     }
 
-    pub(super) fn fail_next_replica(&mut self) {
-        if let Some(replica) = self.get_next_replica() {
-            self.replication.add_failed_host(replica.host.clone());
-        }
+    /// Stops the next replica. A protected move then tries again, and avoids that replica's host.
+    pub(super) fn fail_next_replica(&mut self, reason: &str, cluster: &mut Cluster) -> Option<()> {
+        let host = self.get_next_replica()?.host.clone();
+        self.replication.add_failed_host(host.clone());
         self.drop_next_replica();
+        let record = self.get_protected_move(cluster)?;
+        let (move_id, epoch) = (record.id(), record.target()?.epoch);
+        let failed_hosts = record.failed_hosts.iter().cloned().chain([host.clone()]).collect();
+        let reason = format!("the target's replica on host {host} failed: {reason}; {FORCE_HINT}");
+        self.abandon_attempt(epoch, reason, cluster);
+        // The target's host is not at fault.
+        self.get_move_mut(move_id)?.failed_hosts = failed_hosts;
+        Some(())
     }
 
     pub(super) fn launch_next_replica(&mut self, host: &str, cluster: &mut Cluster) -> Option<()> {
@@ -124,7 +209,10 @@ impl ServiceRecord {
             return !self.replication.is_in_sync();
         }
         let is_unconfirmed = self.replication.replica.as_ref().is_some_and(|it| it.is_unconfirmed);
-        if !self.prepare_next_replica(target) || is_unconfirmed {
+        if self.find_protection_gap(cluster).is_some()
+            || !self.prepare_next_replica(target)
+            || is_unconfirmed
+        {
             return false;
         }
         let can_keep_replica = self.replication.is_in_sync()

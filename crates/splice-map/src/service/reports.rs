@@ -248,7 +248,7 @@ impl ServiceRecord {
                 }
             }
             InstanceRole::Replica => _ = self.fail_replica(reason, cluster),
-            InstanceRole::NextReplica => self.fail_next_replica(),
+            InstanceRole::NextReplica => _ = self.fail_next_replica(&reason, cluster),
             InstanceRole::Candidate | InstanceRole::Probe | InstanceRole::SpareTarget => {
                 self.abandon_target(instance.first_placement.epoch, reason, cluster);
             }

@@ -23,6 +23,7 @@ mod ownership;
 mod placement;
 mod policy;
 mod problems;
+mod protected_moves;
 mod random_faults;
 mod random_restores;
 mod recovery;

@@ -53,13 +53,13 @@ fn get_replica_host(fleet: &Fleet, name: &str) -> String {
 }
 
 #[test]
-fn move_gives_up_the_replicas_beside_which_no_instance_starts() {
+fn forced_move_gives_up_the_replicas_beside_which_no_instance_starts() {
     let mut fleet = create_fleet();
     let ((holder_id, replica), host) = (get_pair(&fleet, "s0"), get_replica_host(&fleet, "s0"));
     for instance_id in [holder_id, replica.instance_id] {
         fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
     }
-    fleet.request_move(MoveRequest { to: Some(host), ..build_move("s0") });
+    fleet.request_move(MoveRequest { to: Some(host), force: true, ..build_move("s0") });
     let start_ms = fleet.now_ms;
     let tick_until = |fleet: &mut Fleet, is_done: fn(splice_api::InstanceView) -> bool| {
         while !is_done(fleet.get_instance_view(holder_id)) {

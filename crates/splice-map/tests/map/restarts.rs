@@ -29,8 +29,12 @@ fn restart_during_a_granted_move_fails_over() {
         fleet.tick();
         let get_grant = |fleet: &Fleet| fleet.get_instance_view(replica_id).route.unwrap().pending;
         let target_id = fleet.get_service("s0").target.unwrap().instance_id;
-        fleet.report(target_id, InstanceReport::Ready { pid: 1 });
-        fleet.tick_for(6_000);
+        let next_replica = fleet.get_instance_view(target_id).next_replica.unwrap();
+        for instance_id in [target_id, next_replica.instance_id] {
+            fleet.report(instance_id, InstanceReport::Ready { pid: 1 });
+            fleet.report(instance_id, InstanceReport::MoveProtection { can_checkpoint: true });
+            fleet.report(instance_id, InstanceReport::ReplicaSupport { refusal: None });
+        }
         let grant = get_grant(&fleet).unwrap();
         restart_service(&mut fleet);
         assert_eq!(fleet.get_holder("s0").instance_id, replica_id);

@@ -32,6 +32,7 @@ pub(super) struct MoveProtection {
     /// Set from the release until the gate opens.
     gated_release: Option<Release>,
     is_relay_started: bool,
+    is_holder_departing: bool,
     can_report: bool,
     reported_support: Option<bool>,
 }
@@ -47,6 +48,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let protection = &mut self.move_protection;
         (protection.next_replica, protection.can_report) =
             (view.next_replica, view.accepts_move_protection);
+        protection.is_holder_departing = view.is_holder_departing;
         protection.reported_support.take_if(|_| view.should_report_replica_support);
         self.report_move_protection(driver);
         if view.directive == Directive::Retire && self.move_protection.gated_release.is_some() {
@@ -69,8 +71,14 @@ impl<S: Service, K: Socket> Instance<S, K> {
             || self.replication.is_in_sync && (is_readdress || self.can_checkpoint_in_move())
     }
 
+    /// Returns whether the granted move may be aborted for the sake of the replicas.
+    pub(super) fn is_move_optional(&self) -> bool {
+        let MoveProtection { next_replica, is_holder_departing, .. } = &self.move_protection;
+        next_replica.is_some() && !is_holder_departing && !self.context.is_move_forced()
+    }
+
     /// Refuses the move to `epoch` if the service would take the end of a checkpoint for its abort. A
-    /// move that is forced, or that control has granted without a next replica, drops the replica instead.
+    /// move that is not optional drops the replica instead.
     pub(super) fn check_move_hooks(&mut self, epoch: Epoch, driver: &mut impl Driver) {
         let hooks = &self.context.hooks;
         if self.source.is_some()
@@ -79,7 +87,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && !hooks.has_default_handle_prepare
             && !self.context.options.checkpoints_during_moves
         {
-            if self.context.is_move_forced() || self.move_protection.next_replica.is_none() {
+            if !self.is_move_optional() {
                 self.fail_replication(TransferError::MoveHooks, driver);
             } else {
                 let failure = MoveFailure::Refused(TransferError::MoveHooks.to_string());

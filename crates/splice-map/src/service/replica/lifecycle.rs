@@ -183,6 +183,7 @@ impl ServiceRecord {
         if !self.is_replicated() && !self.is_finish_replicated() {
             self.drop_replica();
         }
+        self.abandon_unprotected_attempt(cluster);
         if !self.is_replicated() || self.get_active_move().is_none() {
             self.drop_next_replica();
         }

@@ -232,7 +232,7 @@ impl ServiceRecord {
                     .is_some_and(|it| it.first_placement.epoch == epoch)
                     && self.route.pending.is_none()
                 {
-                    self.fail_next_replica();
+                    self.fail_next_replica(&reason, cluster);
                 }
             }
             ReplicaStep::Evict { epoch } => {
