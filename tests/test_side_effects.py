@@ -108,17 +108,19 @@ def test_dashboard_marks_presumed_and_incomplete_resets(
     client = connect_to_new_service(cluster, "ledger")
     wait_until(lambda: cluster.run_json("top")[0]["connection_count"], "a report")
     client.verify_request()
-    measurements = json.loads(cluster.call_api("/dashboard/overview"))["measurements"]
-    assert measurements["resets_complete_since_ms"]
     with open_dashboard(cluster, browser) as page:
-        gap = page.locator("#resets-gap")
-        expect(gap).to_contain_text("Incomplete before the election")
-        first_gap = gap.inner_text()
+        gap, resets = page.locator("#resets-gap"), page.locator("#resets td")
         cluster.gateways[0].kill()
-        expect(page.locator("#resets td")).to_have_text(["gateway_lost (presumed)", "1", "1"])
+        expect(resets).to_have_text(["gateway_lost (presumed)", "1", "1"])
+        expect(page.locator("#losses")).to_contain_text("its 1 clients are presumed lost")
+        expect(gap).to_be_empty()
         cluster.get_leader().kill()
-        expect(gap).not_to_have_text(first_gap)
         expect(gap).to_contain_text("Incomplete before the election")
+        expect(resets).to_have_text(["gateway_lost (presumed)", "1", "1"])
+        cluster.restart_node(cluster.gateways[0])
+        expect(resets).to_have_text(["gateway_lost", "1", "1"])
+        expect(page.locator("#losses")).to_contain_text("has lost 1 clients")
+    assert "gateway-1 has restarted, and has lost 1 clients" in cluster.run_command("audit").stdout
 
 
 def test_dashboard_shows_the_stall_of_an_aborted_move(

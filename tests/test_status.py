@@ -177,7 +177,7 @@ def test_stall_includes_the_wait_for_a_target_after_the_release(lab: Lab) -> Non
 
     def get_stall_us() -> int | None:
         overview = json.loads(lab.call_api("/dashboard/overview"))
-        stall_us: int | None = overview["measurements"]["gateway_stalls_us"][0]
+        stall_us: int | None = overview["finished_moves"][0]["gateway_stall_us"]
         return stall_us
 
     [move] = lab.run_json("moves", "list")

@@ -8,7 +8,7 @@ groups:
         expr: max(max_over_time(splice_control_takeovers_total[1m])) - min_over_time(max(max_over_time(splice_control_takeovers_total[1m]))[10m:5s]) > 0
         labels: { severity: critical }
         annotations:
-          summary: Services lost their holder and restarted empty.
+          summary: Services restarted empty, after a failure, a restart or a forced move.
           description: "`splice audit` names them. `--replicas 1` keeps a service through the loss of its host."
       - alert: SpliceMassResets
         expr: sum(increase(splice_gateway_closes_total{reason=~"takeover|connect_timeout|unknown_tunnel|gateway_lost"}[5m])) > 100

@@ -41,6 +41,9 @@ pub enum EventDetail {
         stall_us: u64,
         /// If false, `stall_us` starts at the gateway's switch, and the leader adds the freeze.
         includes_freeze: bool,
+        /// The shortest time from the previous holder's last output to that answer.
+        #[serde(default)]
+        silence_us: Option<u64>,
     },
     /// Connections that were refused, or did not end cleanly.
     Resets { service: Option<String>, reason: String, connection_count: u64 },

@@ -48,7 +48,8 @@ pub struct MoveRequest {
     /// The target host. `None` means the least loaded other host.
     pub to: Option<String>,
     pub address: AddressPolicy,
-    /// Overrides one gateway's veto, and moves a service that cannot snapshot, with resets.
+    /// Overrides one gateway's veto, closes the clients that block the move, and restarts a service
+    /// whose state cannot move.
     pub force: bool,
     pub expected_version: Option<MapVersion>,
     /// The move is refused if it is still queued after this time. Default 60,000.
@@ -98,6 +99,8 @@ pub struct HandoverStatistics {
     /// Bytes sent to the target, ahead of the freeze and during it.
     pub state_bytes: u64,
     pub connection_count: u64,
+    /// Clients that the source closed, because they blocked this forced attempt.
+    pub reset_connection_count: u64,
 }
 
 /// The record of a move or readdress.
@@ -111,7 +114,7 @@ pub struct Move {
     pub phase: MovePhase,
     /// Set in the phases `retiring` and `finished`.
     pub outcome: Option<MoveOutcome>,
-    /// Why the move, or its latest failed attempt, did not complete.
+    /// Why the move, or its latest failed attempt, did not complete, or why its state is lost.
     pub reason: Option<String>,
     /// `reason` is a refusal of the service, or a failure of its snapshot or restore.
     #[serde(default)]
@@ -136,6 +139,29 @@ pub struct Move {
     pub granted_at_ms: Option<u64>,
     pub committed_at_ms: Option<u64>,
     pub finished_at_ms: Option<u64>,
+    /// The forced move was a takeover: the target started empty, and every client was reset.
+    #[serde(default)]
+    pub is_state_lost: bool,
+    /// Clients that the source closed in all attempts, because they blocked the forced move.
+    #[serde(default)]
+    pub reset_connection_count: u64,
+    /// The longest time that a gateway measured from the freeze to the target's first answer.
+    #[serde(default)]
+    pub gateway_stall_us: Option<u64>,
+}
+
+impl Move {
+    /// Returns what the forced move has lost, if anything.
+    pub fn describe_loss(&self) -> Option<String> {
+        match (self.is_state_lost, self.reset_connection_count) {
+            (true, _) => Some(format!(
+                "its state is lost and its clients are reset: {}",
+                self.reason.as_deref().unwrap_or_default()
+            )),
+            (false, 0) => None,
+            (false, count) => Some(format!("{count} clients that blocked the move are reset")),
+        }
+    }
 }
 
 /// Filters the list of unfinished and recently finished moves, which is ordered by `move_id`.
@@ -229,7 +255,11 @@ pub struct PlannedMove {
     pub source_host: Option<String>,
     /// `None` for a dry run or a refusal.
     pub move_id: Option<MoveId>,
+    /// In a dry run, it includes a refusal that may have ended when the move is tried.
     pub refusal: Option<String>,
+    /// In a dry run with `force`, what the move is known to lose, or may lose.
+    #[serde(default)]
+    pub loss: Option<String>,
 }
 
 /// What created an operation.
@@ -275,6 +305,15 @@ pub struct Operation {
     /// The operation that reverses a halted rollout.
     #[serde(default)]
     pub rollback_id: Option<MapVersion>,
+    /// Completed moves with `is_state_lost`.
+    #[serde(default)]
+    pub state_loss_count: u32,
+    /// The sum of `Move::reset_connection_count`.
+    #[serde(default)]
+    pub reset_connection_count: u64,
+    /// The first 100 forced moves that lost state or clients.
+    #[serde(default)]
+    pub losses: Vec<MoveFailure>,
 }
 
 impl Operation {

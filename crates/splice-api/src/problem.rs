@@ -50,7 +50,7 @@ pub enum ProblemKind {
     ListenPending,
     ServiceUnprotected,
     SlowCheckpoints,
-    /// The holder has work that cannot move.
+    /// The holder refuses moves, or has work that cannot move.
     MovesBlocked,
     /// The only control node has another one in `control_addresses`, and waits for it after a reboot.
     ControlNodeNotMember,

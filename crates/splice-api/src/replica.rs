@@ -44,6 +44,10 @@ pub struct Failover {
     pub promoted_at_ms: u64,
     /// When the replica reported that it had restored the service.
     pub activated_at_ms: Option<u64>,
+    /// The shortest time that a gateway measured from the holder's last output to the replica's
+    /// first. For a busy service, that is its clients' stall.
+    #[serde(default)]
+    pub silence_us: Option<u64>,
 }
 
 pub(crate) fn is_zero(count: &u32) -> bool {

@@ -131,6 +131,9 @@ pub struct Service {
     /// The pending revision has failed a deployment, so only a rollout deploys it again.
     #[serde(default)]
     pub is_pending_revision_failed: bool,
+    /// Why a move without `force` would be refused now.
+    #[serde(default)]
+    pub move_refusal: Option<String>,
 }
 
 /// One instance at one private address.

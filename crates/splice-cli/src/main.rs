@@ -85,7 +85,12 @@ fn main() -> ExitCode {
         Err(error) => {
             // `eprintln!` would panic, and so change the exit status, if the log's disk is full.
             let _ = writeln!(std::io::stderr(), "error: {error:#}");
-            splice_node::exit_process(1)
+            let is_loss = error.is::<operator::loss::LossError>();
+            splice_node::exit_process(if is_loss {
+                operator::loss::LOSS_EXIT_STATUS.into()
+            } else {
+                1
+            })
         }
     }
 }

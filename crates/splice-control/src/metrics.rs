@@ -50,7 +50,7 @@ splice_node::define_metrics! {
     gateway_drained: Family<Labels<1>, Gauge>,
     /// Promotions of a replica.
     failovers: Counter,
-    /// Holders that were lost with their state.
+    /// Generations whose state was lost: by a failure, a restart or a forced move.
     takeovers: Counter,
     /// 1 on the Raft leader.
     is_leader: Gauge,
@@ -82,7 +82,9 @@ impl Metrics {
     /// Every node applies, and so counts, every move.
     pub fn record_move(&self, record: &Move) {
         let Some(outcome) = record.outcome else { return };
-        let labels = [("mode", format!("{:?}", record.mode)), ("outcome", format!("{outcome:?}"))];
+        let outcome =
+            if record.is_state_lost { "state_lost".into() } else { format!("{outcome:?}") };
+        let labels = [("mode", format!("{:?}", record.mode)), ("outcome", outcome)];
         self.moves.get_or_create(&labels.map(|(name, value)| (name, value.to_lowercase()))).inc();
         if let (MoveMode::Move, Some(statistics)) = (record.mode, record.statistics) {
             self.move_stall_seconds.observe(statistics.stall_us as f64 / 1e6);

@@ -58,6 +58,8 @@ pub struct Stall {
     pub duration: Duration,
     /// False if the route from control overtook the source's release, which carries the freeze.
     pub includes_freeze: bool,
+    /// The time since the last input from the previous holder.
+    pub silence: Option<Duration>,
 }
 
 /// Why a link ended before it was obsolete.

@@ -9,7 +9,7 @@ use std::{
 
 use splice_proto::{
     frame::{AbortReason, StreamKind},
-    id::{LinkId, MoveId},
+    id::{Epoch, LinkId, MoveId},
     link_sharing::{CHANNEL_COUNT, Channels},
     tunnel::{Event, Tunnel},
     upstream::Upstream,
@@ -61,10 +61,14 @@ pub(crate) struct Backend<L> {
     pub(crate) timer_deadline: Option<Instant>,
     pub(crate) last_use_time: Instant,
     pub(crate) move_id: Option<MoveId>,
+    /// The epoch of the target of `move_id`.
+    pub(crate) granted_epoch: Option<Epoch>,
     /// Link failures since the holder's last input. Only the first few are logged.
     pub(crate) failure_count: u32,
     pub(crate) traffic: WorkerTraffic,
-    move_time: Option<Instant>,
+    /// The epoch of the holder to which the tunnel last switched, and when it did.
+    switch: Option<(Epoch, Instant)>,
+    holder_input_time: Option<Instant>,
     /// When the holder changed, and the source's freeze if known, until the target's first input.
     pending_stall: Option<(Instant, Option<Duration>)>,
     input_report_time: Option<Instant>,
@@ -129,9 +133,11 @@ impl<L: Copy> Backend<L> {
             timer_deadline: None,
             last_use_time: now,
             move_id: None,
+            granted_epoch: None,
             failure_count: 0,
             traffic: WorkerTraffic::default(),
-            move_time: None,
+            switch: None,
+            holder_input_time: None,
             pending_stall: None,
             input_report_time: None,
         }
@@ -179,7 +185,7 @@ impl<L: Copy> Backend<L> {
 
     pub(crate) fn record_move(&mut self, freeze_duration: Option<Duration>, now: Instant) {
         self.publish_holder();
-        self.move_time = Some(now);
+        self.switch = self.upstream.holder().map(|holder| (holder.epoch, now));
         self.pending_stall = Some((now, freeze_duration));
     }
 
@@ -195,6 +201,7 @@ impl<L: Copy> Backend<L> {
     /// Returns the stall that this input ends, if any.
     pub(crate) fn record_holder_input(&mut self, now: Instant) -> Option<crate::Stall> {
         self.failure_count = 0;
+        let previous_input_time = self.holder_input_time.replace(now);
         if self.input_report_time.is_none_or(|time| now >= time + INPUT_REPORT_INTERVAL) {
             self.report_input_time(Some(now));
             *self.service.last_holder_answer.lock() = Some(now);
@@ -207,6 +214,7 @@ impl<L: Copy> Backend<L> {
             epoch: holder.epoch,
             duration: (now - switch_time).saturating_add(freeze.unwrap_or_default()),
             includes_freeze: freeze.is_some(),
+            silence: previous_input_time.map(|time| now - time),
         })
     }
 
@@ -286,7 +294,8 @@ impl<L: Copy> Backend<L> {
         BackendStatus {
             epoch: self.upstream.holder().map(|holder| holder.epoch),
             move_id: self.move_id,
-            time_since_move: self.move_time.map(|time| now - time),
+            time_since_move: (self.switch.filter(|&(epoch, _)| Some(epoch) == self.granted_epoch))
+                .map(|(_, time)| now - time),
         }
     }
 

@@ -52,6 +52,7 @@ pub struct BackendStatus {
     pub epoch: Option<Epoch>,
     /// The latest move that was granted, finished or not.
     pub move_id: Option<MoveId>,
+    /// Since the gateway followed that move, if it has and no later change of the holder.
     pub time_since_move: Option<Duration>,
 }
 

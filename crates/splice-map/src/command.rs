@@ -257,6 +257,7 @@ pub enum Decision {
         service_id: ServiceId,
         epoch: Epoch,
     },
+    Record(crate::Measurement),
 }
 
 /// One move of a [`Decision::Rebalance`].

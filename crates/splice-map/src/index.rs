@@ -36,6 +36,8 @@ pub(crate) struct Index {
     /// The services that ask for a replica, and those of them that have none in sync.
     pub replicated: BTreeSet<ServiceId>,
     pub unprotected: BTreeSet<ServiceId>,
+    /// The services whose holder has a `move_blocker`.
+    pub blocked: BTreeSet<ServiceId>,
     pub listen_urls: ListenTable<ServiceId>,
     /// The services with a pending URL, or with a loss that some gateway may not have applied.
     pub changing_ownership: BTreeSet<ServiceId>,
@@ -108,6 +110,9 @@ impl Index {
         }
         if service.is_unprotected() {
             edit.apply_to_set(&mut self.unprotected, id);
+        }
+        if service.get_holder().is_some_and(|holder| holder.move_blocker.is_some()) {
+            edit.apply_to_set(&mut self.blocked, id);
         }
         if is_in_transition(service) {
             edit.apply_to_set(&mut self.in_transition, id);

@@ -232,6 +232,7 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         replica_refusal: get_replica_refusal(service).cloned(),
         failover_count: service.replication.failover_count,
         is_pending_revision_failed: service.revisions.has_failed_pending(),
+        move_refusal: service.find_any_refusal().map(str::to_owned),
     }
 }
 

@@ -6,7 +6,9 @@ use splice_api::{
     ErrorCode, MoveFailure, Operation, RestartQuery, Service, path, path::fill_parameter,
 };
 
-use super::{operation::format_operation, service::restart_service, session::Session};
+use super::{
+    loss::print_completion, operation::format_operation, service::restart_service, session::Session,
+};
 
 /// Prints the finished `operation`, and fails unless each service has moved or was restarted.
 pub async fn finish_forced_evacuation(
@@ -54,7 +56,9 @@ pub async fn finish_forced_evacuation(
         && restarted_names.len() + failover_count == operation.failed_count as usize
         && operation.cancelled_count + operation.lost_count == 0;
     if operation.has_succeeded() || has_only_restarts {
-        return session.output.print(&document, |_| text);
+        // With `discards_state`, the operator has accepted the losses.
+        let has_loss = !operation.losses.is_empty() && !discards_state;
+        return print_completion(&session.output, &document, text, has_loss);
     }
     session.output.print_if_json(&document)?;
     bail!(text)

@@ -9,6 +9,7 @@ use splice_api::{
 use splice_proto::id::{MapVersion, MoveId};
 
 use super::{
+    loss::print_completion,
     output::{ProgressReporter, format_optional, format_table, format_variant},
     parse::{create_address_policy_parser, to_milliseconds},
     service::{ServiceName, format_instance},
@@ -33,7 +34,8 @@ pub struct ReaddressArguments {
     service: ServiceName,
     #[command(flatten)]
     options: RequestOptions,
-    /// Override one gateway's veto. A service that cannot snapshot is moved with resets.
+    /// Override one gateway's veto, reset the clients that block the move, and restart a service
+    /// whose state cannot move. After such a loss the exit status is 3.
     #[arg(long)]
     force: bool,
     /// Attempts before an abort is final [default: 3].
@@ -173,7 +175,7 @@ fn print_outcome(session: &Session, status: &Move, expected: MoveOutcome) -> Res
         session.output.print_if_json(status)?;
         bail!(format_move(status));
     }
-    session.output.print(status, format_move)
+    print_completion(&session.output, status, format_move(status), status.describe_loss().is_some())
 }
 
 pub fn format_move(status: &Move) -> String {
@@ -191,7 +193,11 @@ pub fn format_move(status: &Move) -> String {
 }
 
 fn format_state(status: &Move) -> String {
-    status.outcome.map_or_else(|| format_variant(status.phase), format_variant)
+    match status.outcome {
+        _ if status.is_state_lost => "restarted".to_owned(),
+        Some(outcome) => format_variant(outcome),
+        None => format_variant(status.phase),
+    }
 }
 
 fn format_frozen_time(status: &Move) -> Option<String> {
@@ -200,11 +206,17 @@ fn format_frozen_time(status: &Move) -> Option<String> {
 }
 
 fn format_detail(status: &Move) -> Option<String> {
-    match (&status.waiting_for, &status.reason) {
+    let detail = match (&status.waiting_for, &status.reason) {
         (Some(waiting_for), _) => Some(format!("waiting for {waiting_for}")),
+        _ if status.is_state_lost => None,
         (None, Some(reason)) if status.outcome == Some(MoveOutcome::Completed) => {
             Some(format!("an earlier attempt failed: {reason}"))
         }
         (None, reason) => reason.clone(),
-    }
+    };
+    status
+        .describe_loss()
+        .into_iter()
+        .chain(detail)
+        .reduce(|loss, detail| format!("{loss}; {detail}"))
 }

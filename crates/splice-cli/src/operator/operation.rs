@@ -10,6 +10,7 @@ use splice_client::Request;
 use splice_proto::id::MapVersion;
 
 use super::{
+    loss::print_completion,
     output::{ProgressReporter, format_optional, format_table, format_variant},
     session::{LONG_POLL_WAIT, Progress, Session},
 };
@@ -19,7 +20,8 @@ pub struct OperationOptions {
     /// Keep at most this many of the moves in flight.
     #[arg(long, value_name = "COUNT")]
     pub concurrency: Option<u32>,
-    /// Also move the services that cannot snapshot, with resets, and override one gateway's veto.
+    /// Override one gateway's veto, reset the clients that block a move, and restart the services
+    /// whose state cannot move. After such a loss the exit status is 3.
     #[arg(long)]
     pub force: bool,
     /// List the services that would move, and change nothing.
@@ -85,8 +87,18 @@ pub async fn start_operation_with(
 }
 
 pub fn format_operations(operations: Vec<Operation>) -> String {
-    let header =
-        ["OPERATION", "KIND", "HOST", "REMAINING", "COMPLETED", "FAILED", "CANCELLED", "LOST"];
+    let header = [
+        "OPERATION",
+        "KIND",
+        "HOST",
+        "REMAINING",
+        "COMPLETED",
+        "FAILED",
+        "CANCELLED",
+        "LOST",
+        "RESTARTED",
+        "RESETS",
+    ];
     let rows = operations.iter().map(|operation| {
         [
             operation.operation_id.to_string(),
@@ -97,6 +109,8 @@ pub fn format_operations(operations: Vec<Operation>) -> String {
             operation.failed_count.to_string(),
             operation.cancelled_count.to_string(),
             operation.lost_count.to_string(),
+            operation.state_loss_count.to_string(),
+            operation.reset_connection_count.to_string(),
         ]
     });
     format_table(header, rows)
@@ -122,7 +136,8 @@ async fn follow_operation(session: &Session, id: OperationId) -> Result<()> {
         let operations = [&operation].into_iter().chain(&rollback);
         bail!(operations.map(format_operation).collect::<Vec<_>>().join("\n"));
     }
-    session.output.print(&operation, format_operation)
+    let has_loss = !operation.losses.is_empty();
+    print_completion(&session.output, &operation, format_operation(&operation), has_loss)
 }
 
 pub async fn wait_for_operation(session: &Session, id: OperationId) -> Result<Operation> {
@@ -160,8 +175,14 @@ pub fn format_operation(operation: &Operation) -> String {
     if operation.lost_count > 0 {
         text += &format!(", {} targets lost after activation", operation.lost_count);
     }
+    if operation.state_loss_count > 0 {
+        text += &format!(", {} services lost their state", operation.state_loss_count);
+    }
+    if operation.reset_connection_count > 0 {
+        text += &format!(", {} blocking clients reset", operation.reset_connection_count);
+    }
     text.extend(operation.halt_reason.iter().map(|reason| format!("; halted: {reason}")));
-    for failure in &operation.failures {
+    for failure in operation.failures.iter().chain(&operation.losses) {
         text += &format!("\n  {}: {}", failure.service, failure.reason);
     }
     text
@@ -173,9 +194,10 @@ fn format_dry_run(plan: &OperationPlan) -> String {
             planned.service.clone(),
             format_optional(planned.source_host.as_ref()),
             format_optional(planned.refusal.as_ref()),
+            format_optional(planned.loss.as_ref()),
         ]
     });
-    let table = format_table(["SERVICE", "FROM", "REFUSAL"], rows);
+    let table = format_table(["SERVICE", "FROM", "REFUSAL", "LOSS"], rows);
     let move_count = plan.moves.iter().filter(|planned| planned.refusal.is_none()).count();
     format!("{table}dry run: {move_count} of {} moves would be queued", plan.moves.len())
 }

@@ -9,6 +9,7 @@ use splice_api::{
 };
 
 use super::{
+    loss::print_completion,
     operation::{OperationOptions, format_operation, start_operation, wait_for_result},
     output::format_table,
     parse::{parse_seconds, to_milliseconds},
@@ -124,7 +125,8 @@ async fn print_status(session: &Session, selection: &Selection, no_wait: bool) -
             bail!(format_status(&status));
         }
     }
-    session.output.print(&status, format_status)
+    let has_loss = !no_wait && status.operation.iter().any(|it| !it.losses.is_empty());
+    print_completion(&session.output, &status, format_status(&status), has_loss)
 }
 
 fn format_status(status: &RolloutStatus) -> String {

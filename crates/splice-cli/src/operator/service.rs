@@ -486,6 +486,7 @@ fn format_service(service: &Service) -> String {
                 .map(|it| it.to_string())
                 .unwrap_or_default(),
         ),
+        ("move refusal", service.move_refusal.clone().unwrap_or_default()),
         ("waiting for", service.waiting_for.clone().unwrap_or_default()),
         ("last failure", service.last_failure.clone().unwrap_or_default()),
         ("listen", format_listen_urls(&service.listen)),

@@ -1,17 +1,12 @@
-//! The stalls and resets that gateways have reported to this leader.
+//! The resets that gateways have reported to this leader.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 use splice_api::{EVENT_RETENTION, EventDetail, GatewayEventReport};
 use splice_map::LostConnections;
-use splice_proto::{
-    frame::AbortReason,
-    id::{Epoch, InstanceId},
-};
+use splice_proto::frame::AbortReason;
 
-/// Twice the number of finished moves that the map keeps.
-const MAX_STALLS: usize = 20_000;
 /// Beyond this, the oldest are dropped early.
 const MAX_RESET_BUCKETS: usize = 200_000;
 const BUCKET_MS: u64 = 60_000;
@@ -19,22 +14,12 @@ const RECENT_PERIOD_MS: u64 = 5 * BUCKET_MS;
 const PRESUMED_LOSS_REASON: &str = "gateway_lost (presumed)";
 pub(super) const RETENTION_MS: u64 = EVENT_RETENTION.as_millis() as u64;
 
-type Target = (InstanceId, Epoch);
-
 #[derive(Default)]
 pub(super) struct EventHistory {
     /// The next sequence number and the time of the last report, by gateway and log id.
     cursors: HashMap<(String, u64), (u64, u64)>,
-    stalls: HashMap<Target, LongestStalls>,
-    stall_order: VecDeque<Target>,
     /// By minute, service and reason.
     reset_counts: BTreeMap<(u64, Option<String>, String), u64>,
-}
-
-#[derive(Default)]
-struct LongestStalls {
-    with_freeze_us: Option<u64>,
-    without_freeze_us: Option<u64>,
 }
 
 /// The connections that ended for one reason.
@@ -79,12 +64,6 @@ impl EventHistory {
         sequence
     }
 
-    /// Returns the longest stall that any gateway measured. `freeze_us` is the source's figure.
-    pub fn get_stall_us(&self, target: Target, freeze_us: u64) -> Option<u64> {
-        let LongestStalls { with_freeze_us, without_freeze_us } = *self.stalls.get(&target)?;
-        with_freeze_us.max(without_freeze_us.map(|wait_us| wait_us.saturating_add(freeze_us)))
-    }
-
     /// Counts the resets of `service`, or of all services. `losses` are those that no gateway could
     /// report.
     pub fn count_resets(
@@ -123,27 +102,10 @@ impl EventHistory {
     }
 
     fn record_event(&mut self, detail: EventDetail, time_ms: u64) {
-        match detail {
-            EventDetail::Stall { instance_id, epoch, stall_us, includes_freeze } => {
-                let longest = self.stalls.entry((instance_id, epoch)).or_insert_with(|| {
-                    self.stall_order.push_back((instance_id, epoch));
-                    LongestStalls::default()
-                });
-                let longest_us = match includes_freeze {
-                    true => &mut longest.with_freeze_us,
-                    false => &mut longest.without_freeze_us,
-                };
-                *longest_us = Some(stall_us).max(*longest_us);
-                let excess_count = self.stall_order.len().saturating_sub(MAX_STALLS);
-                for target in self.stall_order.drain(..excess_count) {
-                    self.stalls.remove(&target);
-                }
-            }
-            EventDetail::Resets { service, reason, connection_count } => {
-                let count =
-                    self.reset_counts.entry((time_ms / BUCKET_MS, service, reason)).or_default();
-                *count = count.saturating_add(connection_count);
-            }
+        if let EventDetail::Resets { service, reason, connection_count } = detail {
+            let count =
+                self.reset_counts.entry((time_ms / BUCKET_MS, service, reason)).or_default();
+            *count = count.saturating_add(connection_count);
         }
     }
 }
@@ -157,19 +119,6 @@ mod tests {
     use splice_api::GatewayEvent;
 
     use super::*;
-
-    #[test]
-    fn freeze_is_added_only_to_stalls_that_lack_it() {
-        let mut history = EventHistory::default();
-        let (instance_id, epoch) = (InstanceId(1), Epoch(2));
-        for (stall_us, includes_freeze, expected_us) in
-            [(5, false, 705), (703, true, 705), (710, true, 710), (20, false, 720)]
-        {
-            let detail = EventDetail::Stall { instance_id, epoch, stall_us, includes_freeze };
-            history.record_event(detail, 0);
-            assert_eq!(history.get_stall_us((instance_id, epoch), 700), Some(expected_us));
-        }
-    }
 
     #[test]
     fn each_event_counts_once_and_a_gap_is_requested_again() {

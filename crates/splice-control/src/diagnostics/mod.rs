@@ -6,10 +6,10 @@ pub(crate) mod state;
 
 use serde::{Deserialize, Serialize};
 use splice_api::{ApiError, EventDetail, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad};
-use splice_map::Scheduler;
+use splice_map::{Scheduler, StallSample};
 use splice_proto::{
     frame::AbortReason,
-    id::{Epoch, Incarnation, InstanceId},
+    id::{Incarnation, InstanceId},
 };
 use std::collections::BTreeMap;
 
@@ -33,8 +33,6 @@ pub(crate) struct MeasurementQuery {
     pub service: Option<String>,
     /// The services whose load is needed, in order.
     pub listed_services: Vec<String>,
-    /// The targets of the moves whose stall is needed, each with its source's freeze in µs.
-    pub targets: Vec<(Option<(InstanceId, Epoch)>, u64)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -46,8 +44,6 @@ pub(crate) struct Measurements {
     pub resets_complete_since_ms: Option<u64>,
     /// By gateway.
     pub connection_counts: BTreeMap<String, u64>,
-    /// One for each target.
-    pub gateway_stalls_us: Vec<Option<u64>>,
 }
 
 impl Consensus {
@@ -68,19 +64,36 @@ impl Consensus {
                 let now_ms = self.leader_state.clock.get_time_ms();
                 let mut scheduler = self.lock_scheduler().await?;
                 let map = self.replica.map.read().await;
-                let record_resets = |detail: &EventDetail, at_ms| {
-                    if let EventDetail::Resets { service: Some(name), reason, connection_count } =
-                        detail
-                        && reason == AbortReason::Service(0).as_str()
-                    {
-                        scheduler.record_resets(&map, name, *connection_count, at_ms);
+                let record_event = |detail: &EventDetail, at_ms| match *detail {
+                    EventDetail::Resets {
+                        service: Some(ref name),
+                        ref reason,
+                        connection_count,
+                    } if reason == AbortReason::Service(0).as_str() => {
+                        scheduler.record_resets(&map, name, connection_count, at_ms);
+                    }
+                    EventDetail::Resets { .. } => {}
+                    EventDetail::Stall {
+                        instance_id,
+                        epoch,
+                        stall_us,
+                        includes_freeze,
+                        silence_us,
+                    } => {
+                        scheduler.record_stall(StallSample {
+                            instance_id,
+                            epoch,
+                            stall_us,
+                            includes_freeze,
+                            silence_us,
+                        });
                     }
                 };
                 serde_json::to_vec(&events.lock().record_report(
                     gateway,
                     report,
                     now_ms,
-                    record_resets,
+                    record_event,
                 ))
             }
             DiagnosticRequest::Measure(query) => {
@@ -122,16 +135,12 @@ impl Consensus {
             Measurements {
                 loads,
                 resets: events.count_resets(service, &losses, now_ms),
-                resets_complete_since_ms: Some(scheduler.get_start_time_ms())
+                resets_complete_since_ms: scheduler
+                    .find_event_gap_ms(map, now_ms)
                     .filter(|time_ms| now_ms < time_ms + events::RETENTION_MS),
                 connection_counts: service_id
                     .map(|id| scheduler.count_connections(id))
                     .unwrap_or_default(),
-                gateway_stalls_us: query
-                    .targets
-                    .iter()
-                    .map(|&(target, freeze_us)| events.get_stall_us(target?, freeze_us))
-                    .collect(),
             }
         })
         .await

@@ -18,11 +18,14 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LOGGED_EVENTS: usize = 16_384;
 const MAX_REPORTED_EVENTS: usize = 2_048;
 
+/// The longest [`Stall::duration`], and the shortest [`Stall::silence`].
+type StallDurations = (Duration, Option<Duration>);
+
 /// What workers have recorded since the last report.
 #[derive(Default)]
 pub(crate) struct PendingEvents {
     /// By target and [`Stall::includes_freeze`].
-    stalls: Mutex<FxHashMap<(InstanceId, Epoch, bool), Duration>>,
+    stalls: Mutex<FxHashMap<(InstanceId, Epoch, bool), StallDurations>>,
     /// By service name and reason.
     reset_counts: Mutex<FxHashMap<(Option<String>, &'static str), u64>>,
     /// From the processes that this one has replaced.
@@ -32,9 +35,10 @@ pub(crate) struct PendingEvents {
 impl PendingEvents {
     pub(super) fn record_stall(&self, stall: &Stall) {
         let mut stalls = self.stalls.lock();
-        let longest =
+        let (longest, silence) =
             stalls.entry((stall.instance_id, stall.epoch, stall.includes_freeze)).or_default();
         *longest = stall.duration.max(*longest);
+        *silence = stall.silence.into_iter().chain(*silence).min();
     }
 
     pub(super) fn record_close(&self, record: &CloseRecord) {
@@ -82,13 +86,15 @@ impl PendingEvents {
     pub(crate) fn take_events(&self) -> impl Iterator<Item = EventDetail> {
         let stalls = mem::take(&mut *self.stalls.lock()).into_iter();
         let resets = mem::take(&mut *self.reset_counts.lock()).into_iter();
-        let stalls =
-            stalls.map(|((instance_id, epoch, includes_freeze), duration)| EventDetail::Stall {
+        let stalls = stalls.map(|((instance_id, epoch, includes_freeze), (duration, silence))| {
+            EventDetail::Stall {
                 instance_id,
                 epoch,
                 stall_us: duration.as_micros() as u64,
                 includes_freeze,
-            });
+                silence_us: silence.map(|it| it.as_micros() as u64),
+            }
+        });
         stalls.chain(mem::take(&mut *self.inherited.lock())).chain(resets.map(
             |((service, reason), connection_count)| EventDetail::Resets {
                 service,

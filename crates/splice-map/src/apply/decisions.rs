@@ -108,6 +108,7 @@ impl RouteMap {
             Decision::Watch(step) => self.apply_watch_step(step),
             Decision::Rebalance(relocations) => self.start_rebalance(relocations),
             Decision::Steer(step) => self.apply_affinity_step(step),
+            Decision::Record(measurement) => self.record_measurement(measurement),
             Decision::Recover(step) => self.apply_recovery_step(step),
         }
     }

@@ -9,6 +9,7 @@ mod decisions;
 mod join;
 mod keys;
 mod listen;
+mod measurements;
 mod nodes;
 mod operations;
 mod ownership;
@@ -29,7 +30,11 @@ use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
 pub(crate) use self::ownership::PreviousOwnership;
 pub use self::{
-    clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep, templates::TemplateCommand, trials::WatchStep,
+    clock::MIN_CLOCK_STEP_MS,
+    measurements::{Measurement, StallSample},
+    recovery::RecoveryStep,
+    templates::TemplateCommand,
+    trials::WatchStep,
 };
 use crate::{
     Applied, Command, FormatVersion, Proposal, Reply, RouteMap, Topic,

@@ -203,6 +203,9 @@ impl RouteMap {
             lost_count: 0,
             halt_reason: None,
             rollback_id: None,
+            state_loss_count: 0,
+            reset_connection_count: 0,
+            losses: Vec::new(),
         };
         self.prune_operations();
         self.cluster.operations.insert(operation_id, operation);
@@ -223,8 +226,16 @@ impl RouteMap {
         let service = request.service.clone();
         let holder = self.find_service(&service).ok().and_then(ServiceRecord::get_holder);
         let source_host = holder.map(|holder| holder.host.clone());
+        let mut loss = None;
         let result = if options.dry_run {
-            self.check_move(&request, options.evacuated_host.as_ref()).map(|_| None)
+            self.check_move(&request, options.evacuated_host.as_ref()).and_then(|record| {
+                if request.mode == MoveMode::Readdress || !self.cluster.is_version_5() {
+                    return Ok(None);
+                }
+                loss = record.predict_forced_loss(goal).filter(|_| request.force);
+                let refusal = record.find_known_refusal(goal).filter(|_| !request.force);
+                refusal.map_or(Ok(None), |reason| Err(build_move_refusal(&service, reason)))
+            })
         } else {
             let delay_ms = match options.round_start_ms.zip(self.index.names.get(&service)) {
                 Some((start_ms, &id)) => compute_phase_time_ms(id, start_ms, options.spread_ms)
@@ -244,7 +255,7 @@ impl RouteMap {
             Ok(move_id) => (move_id, None),
             Err(error) => (None, Some(error.message)),
         };
-        PlannedMove { service, source_host, move_id, refusal }
+        PlannedMove { service, source_host, move_id, refusal, loss }
     }
 
     fn enqueue_move(
@@ -273,8 +284,7 @@ impl RouteMap {
             && !request.force
             && let Some(reason) = service.get_move_refusal()
         {
-            let message = format!("the move of service {name} is refused: {reason}");
-            return Err(ApiError::new(ErrorCode::Refused, message));
+            return Err(build_move_refusal(name, reason));
         }
         let refusal = match (request.mode, &request.to) {
             _ if service.moves.len() >= MAX_MOVES_PER_SERVICE => {
@@ -323,4 +333,8 @@ impl RouteMap {
             operations.remove(operation_id);
         }
     }
+}
+
+fn build_move_refusal(name: &str, reason: &str) -> ApiError {
+    ApiError::new(ErrorCode::Refused, format!("the move of service {name} is refused: {reason}"))
 }

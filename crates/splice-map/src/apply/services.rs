@@ -131,7 +131,7 @@ impl RouteMap {
             let is_latest_on_trial = service.get_open_trial().is_some()
                 && service.revisions.get_pending_index().is_none();
             if service.route.holder.is_some() {
-                service.fence_generation(reason.to_owned(), cluster);
+                service.restart_generation(crate::LossKind::Restart, reason.to_owned(), cluster);
             }
             let (previous, revisions) = (service.revisions.running, &mut service.revisions);
             if let Some(revision_index) = revisions.get_pending_index()

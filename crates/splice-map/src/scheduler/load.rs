@@ -1,13 +1,13 @@
-//! The measured load of each service. It lives only in the leader's memory.
+//! The measured load of each service. Only the losses of gateways are also in the map.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use splice_api::{AgentLoadReport, EVENT_RETENTION, GatewayLoadReport, ServiceLoad};
+use splice_api::{AgentLoadReport, GatewayLoadReport, ServiceLoad};
 use splice_proto::id::{Incarnation, ServiceId};
 
 use super::{Scheduler, weights::WeightCache};
-use crate::RouteMap;
+use crate::{Decision, GatewayLoss, Measurement, RouteMap};
 
 /// The time constant of the moving averages of messages and packets.
 const TRAFFIC_SMOOTHING_S: f64 = 3.0;
@@ -38,14 +38,10 @@ struct GatewayTraffic {
     services: FxHashMap<ServiceId, Traffic>,
 }
 
-/// The connections that a gateway had when it fell silent or restarted. It cannot report their end.
-struct GatewayLoss {
-    gateway: String,
-    incarnation: Option<Incarnation>,
-    at_ms: u64,
-    connection_counts: FxHashMap<ServiceId, u64>,
-    /// The gateway has reported again, and the connections that it still had are subtracted.
-    is_settled: bool,
+struct TrackedLoss {
+    loss: GatewayLoss,
+    /// The map has had this value of `loss`.
+    is_stored: bool,
 }
 
 /// The connections that one gateway had when it fell silent or restarted.
@@ -71,7 +67,7 @@ pub(super) struct LoadTable {
     reporting_gateways: BTreeSet<String>,
     cpu_usages: FxHashMap<ServiceId, CpuUsage>,
     /// Oldest first.
-    losses: VecDeque<GatewayLoss>,
+    losses: VecDeque<TrackedLoss>,
     pub weights: WeightCache,
 }
 
@@ -82,12 +78,11 @@ impl LoadTable {
             |name: &str| map.cluster.get_gateway(name).is_ok_and(|it| it.1.is_stopped);
         let expired =
             self.gateways.extract_if(|name, it| now_ms >= it.expires_at_ms || has_stopped(name));
-        for (name, traffic) in expired.collect::<Vec<_>>() {
-            if !has_stopped(&name) {
-                self.record_loss(name, &traffic, now_ms);
-            }
+        for (name, mut traffic) in expired.collect::<Vec<_>>() {
+            // A gateway that stops reports its own resets. The empty loss marks the end of its events.
+            traffic.services.retain(|_, _| !has_stopped(&name));
+            self.record_loss(name, &traffic, now_ms);
         }
-        self.losses.retain(|loss| now_ms < loss.at_ms + EVENT_RETENTION.as_millis() as u64);
         self.cpu_usages
             .retain(|id, _| map.services.get(id).is_some_and(|it| it.route.holder.is_some()));
         self.reporting_gateways = self.gateways.keys().cloned().collect();
@@ -102,6 +97,27 @@ impl LoadTable {
             total.packets_per_s += traffic.packets_per_s;
         }
         self.weights = WeightCache::new(map, self);
+    }
+
+    /// Takes over the losses that earlier leaders have stored, and notes which of its own are stored.
+    pub fn synchronize_losses(&mut self, map: &RouteMap, now_ms: u64) {
+        for stored in map.cluster.losses.gateways.iter().rev().take(MAX_GATEWAY_LOSSES) {
+            match self.losses.iter_mut().find(|it| it.loss.is_same_event(stored)) {
+                Some(own) => {
+                    own.is_stored = own.is_stored || stored.is_settled || own.loss == *stored
+                }
+                None if stored.is_expired(now_ms) => {}
+                None => {
+                    self.losses.push_front(TrackedLoss { loss: stored.clone(), is_stored: true })
+                }
+            }
+        }
+        self.losses.retain(|it| !it.loss.is_expired(now_ms));
+    }
+
+    pub fn iter_unstored_losses(&self) -> impl Iterator<Item = Decision> {
+        let losses = self.losses.iter().filter(|it| !it.is_stored);
+        losses.map(|it| Decision::Record(Measurement::GatewayLoss(it.loss.clone())))
     }
 
     /// Returns `None` if `gateway` has sent no recent report.
@@ -124,14 +140,14 @@ impl LoadTable {
 
     fn record_loss(&mut self, gateway: String, traffic: &GatewayTraffic, at_ms: u64) {
         let counts = traffic.services.iter().map(|(&id, it)| (id, it.connection_count as u64));
-        let connection_counts = counts.collect();
-        self.losses.push_back(GatewayLoss {
+        let loss = GatewayLoss {
             gateway,
             incarnation: traffic.incarnation,
             at_ms,
-            connection_counts,
+            connection_counts: counts.filter(|&(_, count)| count > 0).collect(),
             is_settled: false,
-        });
+        };
+        self.losses.push_back(TrackedLoss { loss, is_stored: false });
         self.losses.drain(..self.losses.len().saturating_sub(MAX_GATEWAY_LOSSES));
     }
 
@@ -142,8 +158,9 @@ impl LoadTable {
         report: &GatewayLoadReport,
         incarnation: Option<Incarnation>,
     ) {
-        for loss in self.losses.iter_mut().filter(|it| it.gateway == name && !it.is_settled) {
-            loss.is_settled = true;
+        let is_open = |it: &&mut TrackedLoss| it.loss.gateway == name && !it.loss.is_settled;
+        for TrackedLoss { loss, is_stored } in self.losses.iter_mut().filter(is_open) {
+            (loss.is_settled, *is_stored) = (true, false);
             // A process that has kept running reports the ends of its connections itself.
             loss.connection_counts.retain(|_, _| loss.incarnation != incarnation);
             for sample in &report.services {
@@ -151,6 +168,7 @@ impl LoadTable {
                 (loss.connection_counts.entry(sample.service_id))
                     .and_modify(|count| *count = count.saturating_sub(kept_count));
             }
+            loss.connection_counts.retain(|_, count| *count > 0);
         }
     }
 }
@@ -198,7 +216,7 @@ impl Scheduler {
     }
 
     /// Returns the connections of `service`, or of all services, that each crashed or silent gateway
-    /// has taken with it since [`Self::get_start_time_ms`].
+    /// has taken with it in the last hour.
     pub fn list_lost_connections(&self, service: Option<ServiceId>) -> Vec<LostConnections> {
         let count_connections = |loss: &GatewayLoss| {
             let counts = loss.connection_counts.iter();
@@ -207,7 +225,7 @@ impl Scheduler {
                 .map(|(_, count)| count)
                 .sum()
         };
-        let losses = self.loads.losses.iter().map(|loss| LostConnections {
+        let losses = self.loads.losses.iter().map(|TrackedLoss { loss, .. }| LostConnections {
             at_ms: loss.at_ms,
             count: count_connections(loss),
             is_presumed: !loss.is_settled,
@@ -215,9 +233,16 @@ impl Scheduler {
         losses.filter(|it| it.count > 0).collect()
     }
 
-    /// Returns when this leader began to observe the nodes.
-    pub fn get_start_time_ms(&self) -> u64 {
-        self.started_at_ms
+    /// Returns when this leader began to observe the nodes, if a gateway's process ended before it
+    /// could report its events to this leader.
+    pub fn find_event_gap_ms(&self, map: &RouteMap, now_ms: u64) -> Option<u64> {
+        let observation = self.observe(map, now_ms);
+        let is_unheard = |(_, gateway): (&str, &crate::state::GatewayRecord)| {
+            observation.get_gateway_load(gateway).is_none() && !observation.is_gateway_live(gateway)
+        };
+        (self.loads.losses.iter().any(|it| it.loss.at_ms < self.started_at_ms)
+            || map.cluster.iter_gateways().any(is_unheard))
+        .then_some(self.started_at_ms)
     }
 
     /// Records a report from the gateway `name`.

@@ -14,6 +14,7 @@ mod interruptions;
 mod liveness;
 mod load;
 mod loss;
+mod measurements;
 mod ownership;
 mod power_off;
 mod reachability;
@@ -79,6 +80,7 @@ pub struct Scheduler {
     config: SchedulerConfig,
     heartbeats: Heartbeats,
     loads: LoadTable,
+    measurements: measurements::PendingMeasurements,
     errors: ErrorLog,
     proven_batches: ProvenBatches,
     monitors: Monitors,
@@ -130,6 +132,7 @@ impl Scheduler {
             config,
             heartbeats: Heartbeats::new(now_ms),
             loads: LoadTable::default(),
+            measurements: Default::default(),
             errors: ErrorLog::default(),
             proven_batches: ProvenBatches::default(),
             monitors: Monitors::default(),
@@ -184,6 +187,9 @@ impl Scheduler {
             }
             None => None,
         };
+        if let Some(cause) = &heartbeat.move_blocker {
+            self.measurements.blockers.insert(instance_id, cause.clone());
+        }
         if let Some(previous) = self.heartbeats.instances.get_mut(&instance_id) {
             heartbeat.move_blocker =
                 heartbeat.move_blocker.or(previous.heartbeat.move_blocker.take());
@@ -210,6 +216,7 @@ impl Scheduler {
             poll_timer(&mut self.liveness_checked_at_ms, LIVENESS_INTERVAL_MS, now_ms);
         if should_check_liveness {
             self.heartbeats.synchronize(map, now_ms);
+            self.loads.synchronize_losses(map, now_ms);
         }
         let scan_interval_ms =
             MIN_QUEUE_SCAN_INTERVAL_MS.max(map.index.moves.len() as u64 / SCANNED_MOVES_PER_MS);
@@ -244,6 +251,10 @@ impl Scheduler {
         // This precedes the passing of trials, which would admit the next batch.
         if should_balance {
             self.errors.check_targets(observation, &self.proven_batches, &mut decisions);
+        }
+        if should_check_liveness && map.cluster.is_version_5() {
+            self.measurements.plan_records(observation, self.started_at_ms, &mut decisions);
+            decisions.extend(self.loads.iter_unstored_losses());
         }
         if should_check_liveness {
             self.monitors.run_checks(observation, &mut decisions);

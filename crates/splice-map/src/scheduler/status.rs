@@ -48,7 +48,8 @@ impl Scheduler {
         let gateways = map.cluster.iter_gateways().map(|(group, gateway)| {
             let load = observation.get_gateway_load(gateway);
             let incarnation = gateway.peer.incarnation;
-            let applied_version = load.map_or(incarnation.0, |load| load.applied_version.0);
+            // A new leader does not know the lag of a gateway that it has not heard.
+            let applied_version = load.map_or(u64::MAX, |load| load.applied_version.0);
             Gateway {
                 name: gateway.peer.name.clone(),
                 group: group.to_owned(),

@@ -10,8 +10,13 @@ use splice_proto::{
     route::Placement,
 };
 
-use super::{Build, ServiceRecord, adoption::UNKNOWN_PID};
-use crate::{Since2, Since3, Since4, Stored, state::Cluster};
+use super::{
+    Build, ServiceRecord,
+    adoption::UNKNOWN_PID,
+    forced_takeover::ForcedTakeover,
+    refusals::{MoveBlocker, TargetRefusal},
+};
+use crate::{Since2, Since3, Since4, Since5, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstanceRecord {
@@ -52,6 +57,13 @@ pub(crate) struct InstanceRecord {
     /// It has reported an extended redirect, which control has not ended.
     #[serde(with = "As::<Since4>")]
     pub is_redirect_extended: bool,
+    #[serde(with = "As::<Since5>")]
+    pub move_blocker: Option<MoveBlocker>,
+    #[serde(with = "As::<Since5>")]
+    pub target_refusal: Option<TargetRefusal>,
+    /// It was launched by a forced move, as the first instance of the next generation.
+    #[serde(with = "As::<Since5>")]
+    pub takeover: Option<ForcedTakeover>,
 }
 
 /// Where a new instance runs.
@@ -131,6 +143,9 @@ impl ServiceRecord {
             promotion_epoch: None,
             start_duration_ms: None,
             is_redirect_extended: false,
+            move_blocker: None,
+            target_refusal: None,
+            takeover: None,
         }
     }
 
@@ -200,9 +215,12 @@ impl ServiceRecord {
             service_name: self.spec.name.clone(),
             service_id: self.id(),
             host: instance.host.clone(),
-            generation: self.route.generation,
+            generation: instance
+                .takeover
+                .as_ref()
+                .map_or(self.route.generation, |it| it.generation),
             placement: instance.first_placement,
-            is_move_target: self.route.holder.is_some(),
+            is_move_target: self.route.holder.is_some() && instance.takeover.is_none(),
             is_replica: self.is_any_replica(instance.id()),
             roster: cluster.get_roster(self.spec.group_name()),
         }

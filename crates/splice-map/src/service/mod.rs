@@ -4,11 +4,13 @@ mod adoption;
 mod departure;
 mod deployments;
 mod evacuations;
+mod forced_takeover;
 mod instance;
 mod move_protection;
 mod moves;
 mod ownership;
 mod redirects;
+mod refusals;
 mod replica;
 mod reports;
 mod revisions;
@@ -34,6 +36,7 @@ pub(crate) use self::{
     instance::{InstanceRecord, Location},
     moves::{DEFAULT_MAX_ATTEMPTS, MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
+    refusals::MoveBlocker,
     replica::Replication,
     revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
     role::InstanceRole,
@@ -172,11 +175,6 @@ impl ServiceRecord {
     /// Returns `None` also for a holder that has exited but is not yet fenced.
     pub fn get_holder(&self) -> Option<&InstanceRecord> {
         self.get_instance(self.route.holder?.instance_id)
-    }
-
-    /// Returns why only a forced move can give the service a new process.
-    pub fn get_move_refusal(&self) -> Option<&str> {
-        self.get_holder()?.move_refusal.as_deref()
     }
 
     /// Returns the move that is starting or granted.

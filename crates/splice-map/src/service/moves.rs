@@ -11,7 +11,10 @@ use splice_proto::{
     route::{Grant, Placement},
 };
 
-use super::{DepartureCause, Location, MoveGoal, ServiceRecord, departure::Departure};
+use super::{
+    DepartureCause, Location, MoveGoal, ServiceRecord, departure::Departure,
+    forced_takeover::TakeoverRequest,
+};
 use crate::{Since2, Since4, Stored, state::Cluster};
 
 pub(crate) const DEFAULT_MAX_ATTEMPTS: u32 = 3;
@@ -45,6 +48,8 @@ pub(crate) struct MoveRecord {
     pub reported_digest: Option<u64>,
     #[serde(with = "As::<Since4>")]
     pub departure: Option<Departure>,
+    #[serde(with = "As::<crate::Since5>")]
+    pub takeover_request: Option<TakeoverRequest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,6 +160,9 @@ impl MoveRecord {
             granted_at_ms: None,
             committed_at_ms: None,
             finished_at_ms: None,
+            is_state_lost: false,
+            reset_connection_count: 0,
+            gateway_stall_us: None,
         };
         Self {
             status,
@@ -168,6 +176,7 @@ impl MoveRecord {
             goal: schedule.goal,
             reported_digest: None,
             departure: None,
+            takeover_request: None,
         }
     }
 }
@@ -217,6 +226,7 @@ impl ServiceRecord {
     ) -> Option<Placement> {
         let record = self.find_admissible_move(move_id, cluster)?;
         let (request, build) = (&record.request, self.plan_target_build(record));
+        let takeover = self.plan_forced_takeover(record, cluster);
         let can_keep_replica =
             self.can_start_target_beside_replica(record, cluster) || self.is_replica_last_resort();
         let source = self.route.holder?;
@@ -231,7 +241,8 @@ impl ServiceRecord {
         let target = match request.mode {
             MoveMode::Move => {
                 let target = self.add_instance(location, request.address, cluster)?;
-                self.get_instance_mut(target.instance_id)?.build = build;
+                let instance = self.get_instance_mut(target.instance_id)?;
+                (instance.build, instance.takeover) = (build, takeover);
                 target
             }
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
@@ -264,10 +275,13 @@ impl ServiceRecord {
 
     /// Grants the attempt with the target epoch `epoch`, if it is starting. While it waits for a
     /// replica, the grant is left to `advance_replication`.
-    pub fn grant_move(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<()> {
+    pub fn grant_move(&mut self, epoch: Epoch, cluster: &mut Cluster) -> Option<()> {
         let target = self.get_active_move()?.target().filter(|target| target.epoch == epoch)?;
         if self.route.pending.is_some() {
             return None;
+        }
+        if self.commit_forced_takeover(target, cluster).is_some() {
+            return Some(());
         }
         let are_replicas_ready = self.prepare_replicas(target, cluster);
         if !self.is_holder(target.instance_id) {

@@ -3,12 +3,15 @@
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{AddressPolicy, Directive, MoveOutcome};
-use splice_proto::id::{Epoch, InstanceId, MapVersion};
+use splice_proto::{
+    id::{Epoch, InstanceId, MapVersion},
+    route::Placement,
+};
 
 use super::{InstanceRecord, Location, MoveRecord, ServiceRecord};
 use crate::{
     Since2, Since4,
-    state::{Cluster, GatewayRecord},
+    state::{Cluster, GatewayRecord, LossKind},
 };
 
 /// A generation that lasts this long resets the failure count.
@@ -180,39 +183,66 @@ impl ServiceRecord {
 
     /// Replaces a lost holder, whose state is lost with it.
     pub fn take_over(&mut self, reason: String, cluster: &mut Cluster) {
-        cluster.failovers.takeover_count += u64::from(!self.recovery.is_finished);
-        self.fence_generation(reason, cluster);
+        self.restart_generation(LossKind::HolderLost, reason, cluster);
     }
 
-    /// Fences the current generation, holder and pending target alike.
-    pub fn fence_generation(&mut self, reason: String, cluster: &mut Cluster) {
+    /// Fences the current generation, holder and pending target alike, and schedules the next.
+    pub fn restart_generation(&mut self, kind: LossKind, reason: String, cluster: &mut Cluster) {
         if self.recovery.is_finished {
             return self.end_generation();
         }
-        let (name, generation) = (&self.spec.name, self.route.generation);
-        let action = format!("fence generation {generation} of service {name}: {reason}");
-        cluster.record_audit("takeover", action);
+        self.record_state_loss(kind, &reason, cluster);
         self.end_trial_by_takeover(&reason, cluster);
         if let Some(move_id) = self.get_active_move().map(MoveRecord::id) {
             self.finish_move(move_id, MoveOutcome::Failed, Some(reason.clone()), cluster);
         }
-        // These moves were meant to save the state.
-        let is_rescue = |it: &MoveRecord| it.evacuated_host.is_some() || it.departure.is_some();
-        for move_id in self.list_queued_moves(|it| is_rescue(it) && cluster.is_version_4()) {
-            self.finish_move(move_id, MoveOutcome::Failed, Some(reason.clone()), cluster);
-        }
-        self.end_generation();
-        if self.recovery.has_unknown_instances {
-            self.holder_epoch = self.last_epoch;
-        }
+        self.fence_generation(&reason, cluster);
         let recovery = &mut self.recovery;
-        recovery.fence_version = Some(cluster.version);
         let stable_uptime_ms =
             if cluster.is_version_1() { VERSION_1_STABLE_UPTIME_MS } else { STABLE_UPTIME_MS };
         if cluster.time_ms.saturating_sub(recovery.generation_started_at_ms) >= stable_uptime_ms {
             recovery.failure_count = 0;
         }
         recovery.record_failure(reason, cluster.time_ms);
+    }
+
+    pub(super) fn record_state_loss(&self, kind: LossKind, reason: &str, cluster: &mut Cluster) {
+        let (name, generation) = (&self.spec.name, self.route.generation);
+        let description = format!("fence generation {generation} of service {name}: {reason}");
+        cluster.record_loss(kind, name, description);
+    }
+
+    /// Ends the generation, and begins the wait for the confirmation of its fence.
+    pub(super) fn fence_generation(&mut self, reason: &str, cluster: &mut Cluster) {
+        // These moves were meant to save the state.
+        let is_rescue = |it: &MoveRecord| it.evacuated_host.is_some() || it.departure.is_some();
+        for move_id in self.list_queued_moves(|it| is_rescue(it) && cluster.is_version_4()) {
+            self.finish_move(move_id, MoveOutcome::Failed, Some(reason.to_owned()), cluster);
+        }
+        self.end_generation();
+        if self.recovery.has_unknown_instances {
+            self.holder_epoch = self.last_epoch;
+        }
+        self.recovery.fence_version = Some(cluster.version);
+    }
+
+    /// Makes the ready instance at `placement` the first holder of the generation.
+    pub(super) fn start_generation(&mut self, placement: Placement, cluster: &Cluster) {
+        let Some(instance) = self.get_instance_mut(placement.instance_id) else { return };
+        instance.may_be_active = true;
+        self.revisions.running = instance.build;
+        self.route.holder = Some(placement);
+        if self.get_open_trial().is_some() && cluster.is_version_4() {
+            self.trial.iter_mut().for_each(|trial| trial.started_at_ms = cluster.time_ms);
+        }
+        if self.holder_epoch == Epoch(0) {
+            // A deletion that expects a service without state must fail from now on.
+            (self.version, self.definition_version) = (cluster.version, None);
+        }
+        self.holder_epoch = placement.epoch;
+        self.spec.host = None;
+        self.recovery.failed_host = None;
+        self.recovery.generation_started_at_ms = cluster.time_ms;
     }
 
     /// Raises the generation and tells every instance of the old one to stop.
@@ -317,6 +347,7 @@ impl ServiceRecord {
             || self.instances.iter().any(|instance| instance.may_be_active);
         if !may_be_active {
             self.recovery.fence_version = None;
+            self.activate_forced_takeover(cluster);
         }
     }
 }

@@ -15,7 +15,7 @@ const MAX_RECENT_FAILOVERS: usize = 100;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Failovers {
     pub total_count: u64,
-    /// The lost holders that no replica replaced.
+    /// The generations that ended with the loss of their state.
     pub takeover_count: u64,
     #[serde(with = "As::<VecDeque<Stored>>")]
     pub recent: VecDeque<Failover>,
@@ -27,7 +27,7 @@ impl RouteMap {
         self.cluster.failovers.total_count
     }
 
-    /// Returns the number of generations that ended because their holder was lost.
+    /// Returns the number of generations that ended with the loss of their state.
     pub fn count_takeovers(&self) -> u64 {
         self.cluster.failovers.takeover_count
     }

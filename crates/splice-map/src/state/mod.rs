@@ -7,6 +7,7 @@ mod group;
 mod history;
 mod host_health;
 mod keys;
+mod losses;
 mod operations;
 mod safeguards;
 
@@ -39,6 +40,7 @@ pub(crate) use self::{
 pub use self::{
     host_health::ObservedSilences,
     keys::{KeyRegistry, KeyUse},
+    losses::{GatewayLoss, LossKind, LossRecord},
 };
 use crate::{FormatVersion, Since2, Since3, Stored, Topic};
 
@@ -107,6 +109,8 @@ pub(crate) struct Cluster {
     pub move_budgets: crate::MoveBudgets,
     #[serde(with = "As::<crate::Since4>")]
     pub revocation_wait: Option<RevocationWait>,
+    #[serde(with = "As::<crate::Since5>")]
+    pub losses: losses::Losses,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,
@@ -237,6 +241,7 @@ impl Cluster {
         status.phase = MovePhase::Finished;
         status.waiting_for = None;
         status.finished_at_ms = Some(self.time_ms);
+        self.record_move_loss(&mut status);
         if let Some(operation) = status.operation_id.and_then(|id| self.operations.get_mut(&id)) {
             match status.outcome {
                 Some(MoveOutcome::Completed) => operation.completed_count += 1,

@@ -9,7 +9,7 @@ use splice_api::{Move, MoveFailure, Operation, OperationId, OperationKind, strip
 use super::Cluster;
 use crate::{Since3, Topic, service::TrialSubject};
 
-const MAX_LISTED_FAILURES: usize = 100;
+pub(super) const MAX_LISTED_FAILURES: usize = 100;
 /// Each target that has passed its trial allows this many further ones at a time.
 const BATCH_GROWTH_FACTOR: u32 = 4;
 /// Tried builds halt an operation at this many losses, if that is also one in

@@ -285,6 +285,7 @@ fn text_from_an_instance_shows_no_value_of_any_revision() {
 
     let heartbeat = InstanceHeartbeat { move_blocker: Some(text.into()), ..Default::default() };
     fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+    fleet.tick_for(200);
     assert_contains(Some(format!("{:?}", fleet.get_status().problems)), expected);
     fleet.report(holder_id, InstanceReport::RefusesMoves { reason: text.into() });
     let error = fleet.apply(Command::RequestMove(build_move("s0"))).unwrap_err();

@@ -61,8 +61,8 @@ function renderHistogram(stallsMs) {
 export function renderStalls(moves) {
   const samples = moves
     .flatMap((move) => {
-      const releaseUs = move.gatewayStallUs ?? move.statistics?.stall_us;
-      const isMeasured = move.gatewayStallUs != null;
+      const releaseUs = move.gateway_stall_us ?? move.statistics?.stall_us;
+      const isMeasured = move.gateway_stall_us != null;
       return [
         { move, stallUs: move.mode === "move" ? releaseUs : null, isMeasured },
         { move, stallUs: move.aborted_stall_us, isAborted: true },

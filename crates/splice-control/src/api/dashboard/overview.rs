@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use splice_api::{ApiError, AuditEntry, AuditQuery, Move, MoveQuery, Operation, Service, Status};
-use splice_map::RouteMap;
+use splice_map::{LossRecord, RouteMap};
 
 use crate::{
     api::{
@@ -45,6 +45,7 @@ struct Overview {
     page_count: usize,
     finished_moves: Vec<Move>,
     operations: Vec<Operation>,
+    losses: Vec<LossRecord>,
     audit: Vec<AuditEntry>,
     measurements: Measurements,
 }
@@ -74,12 +75,6 @@ async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, Ap
     let request = DiagnosticRequest::Measure(MeasurementQuery {
         service,
         listed_services: overview.services.iter().map(|service| service.name.clone()).collect(),
-        targets: (overview.finished_moves.iter())
-            .map(|record| {
-                let instance_id = record.target.as_ref().map(|target| target.instance_id);
-                (instance_id.zip(record.epoch), record.statistics.unwrap_or_default().stall_us)
-            })
-            .collect(),
     });
     let measurements = Json::from_text(consensus.call_diagnostics(&request).await?).decode()?;
     Ok(Overview { measurements, ..overview })
@@ -109,6 +104,7 @@ fn build_overview(map: &RouteMap, status: Status, query: OverviewQuery) -> Overv
             limit: Some(MAX_FINISHED_MOVES),
         }),
         operations: status.operations.iter().cloned().chain(finished_operations).collect(),
+        losses: map.list_losses(),
         audit: map.list_audit(&AuditQuery { since: None, limit: Some(MAX_AUDIT_ENTRIES) }),
         measurements: Measurements::default(),
         status,

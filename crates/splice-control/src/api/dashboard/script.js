@@ -29,12 +29,19 @@ function showError(message) {
   document.body.classList.toggle("outdated", Boolean(message));
 }
 
+function describeStatus(status) {
+  const isUnknownLink = [403, 404].includes(status);
+  return isUnknownLink
+    ? "this link is no longer valid. Open the one that `splice dashboard` has printed last"
+    : `the response with status ${status} is incomplete`;
+}
+
 async function fetchOverview(url, query) {
   const credential = url === OWN_URL ? "" : `&session=${session}`;
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(`${url}?${query}${credential}`, { signal });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
+  const body = await response.json().catch(() => null);
+  if (!response.ok || !body) throw new Error(body?.message ?? describeStatus(response.status));
   session = response.headers.get("splice-session") ?? session;
   const members = session ? body.status.members : [];
   const memberUrls = members.map(({ address }) => `https://${address}/dashboard/overview`);
@@ -71,7 +78,13 @@ getElement("filter").addEventListener("input", () => {
 for (const button of [getElement("previous-page"), getElement("next-page")]) {
   button.addEventListener("click", () => showPage(button.value));
 }
-addEventListener("hashchange", () => refreshPage().then(() => scrollTo(0, 0)));
+// The browser would restore the position before the other view is rendered.
+history.scrollRestoration = "manual";
+document.addEventListener("click", () => history.replaceState({ scrollY }, ""));
+addEventListener("hashchange", () => {
+  const position = history.state?.scrollY ?? 0;
+  refreshPage().then(() => scrollTo(0, position));
+});
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 while (true) {
   if (!document.hidden) await refreshPage();

@@ -20,7 +20,8 @@ const SERVICE_KINDS = [
   "service_unavailable",
   "service_unreachable",
   "crash_loop",
-  "listen_pending", "moves_blocked",
+  "listen_pending",
+  "moves_blocked",
   "service_unprotected",
   "slow_checkpoints",
 ];
@@ -130,7 +131,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
     Connections: (gateway) => markIfStale(gateway, formatCount(gateway.load?.connection_count)),
     Buffers: (gateway) =>
       markIfStale(gateway, gateway.load && formatMebibytes(gateway.load.budget_used_bytes)),
-    "Map lag": (gateway) => gateway.map_lag,
+    "Map lag": (gateway) => gateway.load && markIfStale(gateway, gateway.map_lag),
     Release: (gateway) => gateway.load?.release,
   });
   renderTable("members", members, {
@@ -146,8 +147,11 @@ function renderNodes({ hosts, gateways, members, leader }) {
 function createOperationState(operation) {
   if (operation.halt_reason) return createState("bad", `halted: ${operation.halt_reason}`);
   if (operation.finished_at_ms == null) return "running";
-  const isSuccess = operation.completed_count === operation.total_count && !operation.lost_count;
-  return isSuccess ? createState("good", "succeeded") : createState("warning", "incomplete");
+  if (operation.failed_count || operation.lost_count) return createState("bad", "failed");
+  if (operation.state_loss_count) return createState("bad", "state lost");
+  if (operation.reset_connection_count) return createState("warning", "clients reset");
+  if (operation.cancelled_count) return createState("warning", "cancelled");
+  return createState("good", "succeeded");
 }
 
 function renderOperations(operations) {
@@ -162,16 +166,22 @@ function renderOperations(operations) {
     Failed: (operation) => operation.failed_count,
     Cancelled: (operation) => operation.cancelled_count,
     "Targets lost": (operation) => operation.lost_count,
+    "States lost": (operation) => operation.state_loss_count,
     State: createOperationState,
   });
-  const failures = operations.flatMap(({ operation_id, failures }) =>
-    failures.map((failure) => ({ operation_id, ...failure })),
+  const failures = operations.flatMap(({ operation_id, failures, losses }) =>
+    [...failures, ...losses].map((failure) => ({ operation_id, ...failure })),
   );
   renderTable("operation-failures", failures, {
     Operation: (failure) => failure.operation_id,
     Service: (failure) => createServiceLink(failure.service),
     Reason: (failure) => failure.reason,
   });
+}
+
+function createMoveLoss({ is_state_lost, reset_connection_count: count }) {
+  if (is_state_lost) return createState("bad", "state and clients");
+  return count ? createState("warning", `${formatCount(count)} clients`) : null;
 }
 
 function renderMoves(unfinished, finished) {
@@ -194,10 +204,12 @@ function renderMoves(unfinished, finished) {
       .slice(0, MAX_MOVE_ROWS);
   const finishedColumns = { Time: (move) => formatTime(move.finished_at_ms), ...columns };
   renderTable("completed-moves", listNewest(true), {
+    Time: finishedColumns.Time,
+    Loss: createMoveLoss,
     ...finishedColumns,
     Connections: (move) => formatCount(move.statistics?.connection_count),
     "Source's freeze": (move) => formatMicroseconds(move.statistics?.stall_us),
-    "Stall at gateways": (move) => formatMicroseconds(move.gatewayStallUs),
+    "Stall at gateways": (move) => formatMicroseconds(move.gateway_stall_us),
   });
   renderTable("failures", listNewest(false), {
     ...finishedColumns,
@@ -216,8 +228,22 @@ function renderFailovers(failovers) {
     To: (failover) => failover.target_host,
     Restore: ({ promoted_at_ms: startMs, activated_at_ms: endMs }) =>
       endMs && formatStall(endMs - startMs),
+    "Silence at gateways": (failover) => formatMicroseconds(failover.silence_us),
     Reason: (failover) => failover.reason,
   });
+}
+
+/** A service's page shows the losses of gateways too, since they may have had its clients. */
+function renderLosses(losses, serviceName) {
+  const isGateway = (loss) => loss.kind === "gateway_lost";
+  const isShown = (loss) => !serviceName || isGateway(loss) || loss.subject === serviceName;
+  const columns = {
+    Time: (loss) => formatTime(loss.at_ms),
+    Kind: (loss) => createState("bad", loss.kind.replaceAll("_", " ")),
+    Subject: (loss) => (isGateway(loss) ? loss.subject : createServiceLink(loss.subject)),
+    Loss: (loss) => loss.description,
+  };
+  renderTable("losses", losses.filter(isShown).reverse(), columns, createState("good", "None"));
 }
 
 function renderServices({ services, match_count, page, page_count, measurements }) {
@@ -253,10 +279,10 @@ export function renderOverview(overview, serviceName) {
   renderOperations(operations);
   renderServices(overview);
   renderFailovers(status.failovers.filter(({ service }) => !serviceName || service === serviceName));
-  const stallsUs = measurements.gateway_stalls_us;
+  renderLosses(overview.losses, serviceName);
   renderMoves(
     status.moves.filter((move) => !serviceName || move.service === serviceName),
-    finished_moves.map((move, index) => ({ ...move, gatewayStallUs: stallsUs[index] })),
+    finished_moves,
   );
   const resetColumns = {
     Reason: (reset) => reset.reason,
@@ -266,7 +292,7 @@ export function renderOverview(overview, serviceName) {
   renderTable("resets", measurements.resets, resetColumns, "None");
   const sinceMs = measurements.resets_complete_since_ms;
   getElement("resets-gap").textContent = sinceMs
-    ? `Incomplete before the election at ${formatTime(sinceMs)}: gateways that had ended are missing.`
+    ? `Incomplete before the election at ${formatTime(sinceMs)}: what ended gateways had reported is missing.`
     : "";
   renderTable("audit", audit.reverse(), {
     Time: (entry) => formatTime(entry.committed_at_ms),

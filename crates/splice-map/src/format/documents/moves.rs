@@ -7,7 +7,7 @@ use splice_api::*;
 use splice_proto::id::*;
 
 use super::{Stored, define_layouts};
-use crate::{Since2, Since3};
+use crate::{Since2, Since3, Since5};
 
 define_layouts! {
     enum MoveMode {
@@ -55,6 +55,8 @@ define_layouts! {
         stall_us: u64,
         state_bytes: u64,
         connection_count: u64,
+        #[serde(with = "As::<Since5>")]
+        reset_connection_count: u64,
     }
 
     struct Move {
@@ -88,6 +90,12 @@ define_layouts! {
         is_service_fault: bool,
         #[serde(with = "As::<crate::Since4>")]
         aborted_stall_us: Option<u64>,
+        #[serde(with = "As::<Since5>")]
+        is_state_lost: bool,
+        #[serde(with = "As::<Since5>")]
+        reset_connection_count: u64,
+        #[serde(with = "As::<Since5>")]
+        gateway_stall_us: Option<u64>,
     }
 
     struct MoveBatchRequest {
@@ -135,6 +143,8 @@ define_layouts! {
         source_host: Option<String>,
         move_id: Option<MoveId>,
         refusal: Option<String>,
+        #[serde(with = "As::<Since5>")]
+        loss: Option<String>,
     }
 
     enum OperationKind {
@@ -167,6 +177,12 @@ define_layouts! {
         halt_reason: Option<String>,
         #[serde(with = "As::<Since2>")]
         rollback_id: Option<MapVersion>,
+        #[serde(with = "As::<Since5>")]
+        state_loss_count: u32,
+        #[serde(with = "As::<Since5>")]
+        reset_connection_count: u64,
+        #[serde(with = "As::<Since5<Vec<Stored>>>")]
+        losses: Vec<MoveFailure>,
     }
 
     struct MoveFailure {

@@ -29,5 +29,7 @@ define_layouts! {
         reason: String,
         promoted_at_ms: u64,
         activated_at_ms: Option<u64>,
+        #[serde(with = "As::<crate::Since5>")]
+        silence_us: Option<u64>,
     }
 }

@@ -114,6 +114,8 @@ define_layouts! {
         failover_count: u32,
         #[serde(with = "As::<Since3>")]
         is_pending_revision_failed: bool,
+        #[serde(with = "As::<crate::Since5>")]
+        move_refusal: Option<String>,
     }
 
     struct Instance {

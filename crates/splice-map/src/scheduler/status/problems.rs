@@ -254,13 +254,9 @@ impl ProblemList {
     }
 
     fn check_move_blockers(&mut self, observation: Observation) {
-        for (&instance_id, received) in &observation.heartbeats.instances {
-            if let Some(cause) =
-                received.heartbeat.move_blocker.as_ref().filter(|it| !it.is_empty())
-                && let Some((service, _)) = observation.map.find_instance(instance_id)
-                && service.is_holder(instance_id)
-            {
-                let (name, cause) = (&service.spec.name, service.mask_environment(cause));
+        for service in observation.map.services.values() {
+            if let Some(cause) = service.find_any_refusal() {
+                let name = &service.spec.name;
                 let message = format!("service {name} moves only with --force: {cause}");
                 self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
             }

@@ -77,6 +77,7 @@ impl ServiceRecord {
             reason: reason.to_owned(),
             promoted_at_ms: cluster.time_ms,
             activated_at_ms: None,
+            silence_us: None,
         });
         if let Some(target) = self.get_active_move().and_then(MoveRecord::target) {
             self.abandon_attempt(target.epoch, FAILOVER_REASON.to_owned(), cluster);

@@ -1,0 +1,96 @@
+//! A forced move that cannot carry the state is a takeover, whose first instance starts early.
+//!
+//! The target is launched for the next generation, and is never granted a move. The holder serves
+//! until the target is ready, so a program that does not start costs nothing. Then the generation is
+//! fenced as in any takeover, and the target becomes the holder once that fence is confirmed.
+
+use serde::{Deserialize, Serialize};
+use splice_api::{Directive, MoveOutcome, MovePhase};
+use splice_proto::{
+    id::{Generation, InstanceId},
+    route::Placement,
+};
+
+use super::{MoveRecord, ServiceRecord};
+use crate::state::{Cluster, LossKind};
+
+/// Marks the target of a forced move that starts empty.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ForcedTakeover {
+    pub generation: Generation,
+    /// Why the state cannot move.
+    cause: String,
+}
+
+/// A source's answer to a forced attempt: only a takeover can replace it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TakeoverRequest {
+    pub source_id: InstanceId,
+    pub cause: String,
+}
+
+impl ServiceRecord {
+    /// Returns the takeover that the next attempt of `record` must be, if any.
+    pub(super) fn plan_forced_takeover(
+        &self,
+        record: &MoveRecord,
+        cluster: &Cluster,
+    ) -> Option<ForcedTakeover> {
+        // A refusal that only a restore has caused says nothing about the state.
+        let permanent = self.get_move_refusal().filter(|_| self.is_revision_known());
+        let requested = record.takeover_request.as_ref().filter(|it| self.is_holder(it.source_id));
+        let cause = permanent.or(requested.map(|it| it.cause.as_str()))?;
+        (record.request.force && cluster.is_version_5()).then(|| ForcedTakeover {
+            generation: Generation(self.last_generation.0 + 1),
+            cause: cause.to_owned(),
+        })
+    }
+
+    /// Fences the holder in favor of the ready `target`. Returns `None` if that is an ordinary target.
+    pub(super) fn commit_forced_takeover(
+        &mut self,
+        target: Placement,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let instance = self.get_instance(target.instance_id)?;
+        let ForcedTakeover { generation, cause } =
+            instance.takeover.clone().filter(|_| !self.is_holder(target.instance_id))?;
+        let (build, source) = (instance.build, self.route.holder?);
+        let is_source_unchanged = self.get_active_move()?.attempt.as_ref()?.source == source;
+        if generation.0 != self.last_generation.0 + 1
+            || !is_source_unchanged
+            || self.recovery.is_finished
+        {
+            let reason = "the holder has changed or finished".to_owned();
+            return self.abandon_attempt(target.epoch, reason, cluster).or(Some(()));
+        }
+        self.record_activation(build, cluster);
+        let described_target = self.describe_placement(target);
+        let status = &mut self.find_move_by_epoch(target.epoch)?.status;
+        (status.phase, status.outcome) = (MovePhase::Retiring, Some(MoveOutcome::Completed));
+        (status.committed_version, status.committed_at_ms) =
+            (Some(cluster.version), Some(cluster.time_ms));
+        (status.target, status.is_state_lost) = (described_target, true);
+        let reason = format!("the forced move {} discards the state: {cause}", status.move_id);
+        (status.reason, status.is_service_fault) = (Some(cause), false);
+        self.previous_holder = status.source.clone();
+        self.record_state_loss(LossKind::ForcedTakeover, &reason, cluster);
+        self.fence_generation(&reason, cluster);
+        // Its agent then sets its files aside, as after any move.
+        if let Some(source) = self.get_instance_mut(source.instance_id) {
+            source.directive = Directive::Retire;
+        }
+        let instance = self.get_instance_mut(target.instance_id)?;
+        (instance.directive, instance.may_be_active) = (Directive::Run, false);
+        Some(())
+    }
+
+    /// Makes the target of a committed forced takeover the holder. The fence must be confirmed.
+    pub(super) fn activate_forced_takeover(&mut self, cluster: &Cluster) {
+        if let Some(target) = self.get_successor().filter(|_| self.route.holder.is_none())
+            && target.takeover.is_some()
+        {
+            self.start_generation(target.first_placement, cluster);
+        }
+    }
+}
