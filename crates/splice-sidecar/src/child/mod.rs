@@ -60,6 +60,9 @@ pub(crate) struct ChildArguments {
     /// 5000 without an agent]
     #[arg(long, value_name = "MS", env = "SPLICE_RETIRE_TIMEOUT_MS")]
     retire_timeout_ms: Option<u64>,
+    /// With --forward, how much longer COMMAND may take to exit, so that it can save its state
+    #[arg(long, value_name = "MS", default_value_t = 90_000)]
+    save_timeout_ms: u32,
     /// The service's program and arguments.
     #[arg(last = true, required = true)]
     pub command: Vec<String>,
@@ -246,6 +249,11 @@ impl Child {
         if reason != StopReason::Moved {
             self.kill_after_timeout();
         }
+    }
+
+    /// Returns the time that an unmodified server has for its final save.
+    pub fn get_save_timeout(&self) -> Duration {
+        Duration::from_millis(self.arguments.save_timeout_ms.into())
     }
 
     fn kill_after_timeout(&mut self) {

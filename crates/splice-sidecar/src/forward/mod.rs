@@ -197,6 +197,9 @@ impl Service for Forwarder {
 
     fn handle_activate(&mut self, context: &mut Context, _: Activation) {
         self.activate_server(context).unwrap_or_else(|error| context.fail(format!("{error:#}")));
+        if let Some(Server { child, .. }) = &self.server {
+            publish_save_timeout(child.get_save_timeout());
+        }
     }
 
     fn handle_stop(&mut self, reason: StopReason) {
@@ -204,7 +207,9 @@ impl Service for Forwarder {
         self.relays.clear();
         if let Some(Server { child, .. }) = self.server.as_mut().filter(|_| is_running) {
             child.terminate_group();
-            child.finish_stop(reason, Duration::ZERO);
+            child.finish_stop(reason, child.get_save_timeout());
+        } else {
+            publish_save_timeout(Duration::ZERO);
         }
     }
 
@@ -303,5 +308,16 @@ impl Service for Forwarder {
 
     fn poll_restore(&mut self, context: &mut Context) -> Poll<splice_sdk::Result> {
         self.poll_target(context)
+    }
+}
+
+/// Has the agent, if there is one, delay its SIGKILL by `timeout`.
+fn publish_save_timeout(timeout: Duration) {
+    let Some(launch_file) = std::env::var_os(splice_api::LAUNCH_FILE_VARIABLE) else { return };
+    let path =
+        std::path::Path::new(&launch_file).with_file_name(splice_api::SAVE_TIMEOUT_FILE_PATH);
+    let result = std::fs::File::create(&path).and_then(|it| it.set_len(timeout.as_millis() as u64));
+    if let Err(error) = result {
+        tracing::warn!(%error, ?path, "cannot ask the agent for the time of a final save");
     }
 }
