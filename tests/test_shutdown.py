@@ -26,7 +26,8 @@ def test_exit_status_names_the_lost_services(tmp_path: Path) -> None:
     with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
         create_service(cluster, "movable", "--", *LEDGER_COMMAND)
         port = cluster.allocate_port()
-        command = [str(SPLICE_BINARY), "sidecar", f"--forward=127.0.0.1:{port}", "--"]
+        command = ["env", "SPLICE_NAMESPACES=off"]
+        command += [str(SPLICE_BINARY), "sidecar", f"--forward=127.0.0.1:{port}", "--"]
         command += [sys.executable, "-m", "http.server", "--bind=127.0.0.1", str(port)]
         create_service(cluster, "unmovable", "--", *command)
         result = run_splice(*build_stop_arguments(cluster, "host-1"), check=False)

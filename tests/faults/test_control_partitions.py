@@ -107,3 +107,17 @@ def test_holder_learns_that_its_replica_is_dropped(tmp_path: Path) -> None:
                 wait_for_exit(route["replicas"][0]["pid"])
                 check_reply()
                 lab.heal_partitions()
+
+
+def test_emptied_host_can_be_removed_after_a_gateway_has_crashed(tmp_path: Path) -> None:
+    with run_lab(tmp_path, *OPTIONS) as lab:
+        service = LedgerService(lab, "ledger")
+        host = service.read_route()["holder"]["host"]
+        with connect_client(service):
+            lab.gateways[0].kill()
+            lab.run_command("host", "cordon", host)
+            service.run_move()
+            agent_pid = lab.get_node(host).pid
+            os.kill(agent_pid, signal.SIGTERM)
+            wait_until(lambda: not is_process_running(agent_pid), "the agent to exit", 60)
+            lab.run_command("host", "remove", host)

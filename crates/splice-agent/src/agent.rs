@@ -14,7 +14,7 @@ use splice_api::{
 };
 use splice_client::ControlClient;
 use splice_identity::Credentials;
-use splice_node::{Readiness, ReloadSignal};
+use splice_node::{Readiness, ReloadSignal, ShutdownSignal};
 use splice_proto::id::InstanceId;
 use tokio::{sync::watch, time::timeout};
 
@@ -39,8 +39,9 @@ const UNRESTORED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Descriptors kept for control connections and launches. Each instance takes four more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
-/// Runs the agent. It returns only with an error.
+/// Runs the agent until `shutdown`, or an error.
 pub(crate) async fn run(
+    mut shutdown: ShutdownSignal,
     reload_signal: ReloadSignal,
     config_file: &Path,
     config: Config,
@@ -48,7 +49,10 @@ pub(crate) async fn run(
 ) -> Result<()> {
     let client = ControlClient::new(config.control_addresses.resolve()?, &credentials);
     let directory = DataDirectory::create(&config.data_directory)?;
-    let _lock = directory.lock().await?;
+    let _lock = tokio::select! {
+        lock = directory.lock() => lock?,
+        () = shutdown.wait() => return Ok(()),
+    };
     crate::shutdown::remove_marker(&directory);
     client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
     let host = Arc::new(Host {
@@ -65,6 +69,7 @@ pub(crate) async fn run(
         metrics: Metrics::default(),
         programs: Default::default(),
         final_saves: Default::default(),
+        redirects: Default::default(),
         reporter: client.spawn_reporter(path::AGENT_REPORTS),
         working_directories: WorkingDirectories::new(directory.services_path()),
         retired_instances: Default::default(),
@@ -77,7 +82,15 @@ pub(crate) async fn run(
         .await?;
 
     let apply_config = async |config| apply_config(&client, &credentials, &host, config).await;
+    let wait_for_stop = async {
+        shutdown.wait().await;
+        tokio::select! {
+            () = host.redirects.finish_redirects() => {}
+            () = shutdown.wait() => {}
+        }
+    };
     tokio::select! {
+        () = wait_for_stop => Ok(()),
         result = serve_host(&client, &credentials, host.clone(), &readiness) => result,
         () = reload_signal.run_reloads(apply_config) => Ok(()),
     }
@@ -260,6 +273,7 @@ impl Supervisors {
             let origin = if assignment.pid.is_some() { Origin::Exited } else { Origin::New };
             self.assign_instance(assignment, origin);
         }
+        self.host.redirects.record_assignments(self.assignments.values());
     }
 
     /// Passes `assignment` to its supervisor. `origin` applies only if there is none yet.

@@ -52,11 +52,8 @@ fn load_and_run(
         return runtime.block_on(shutdown::stop_instances(&config, &credentials, timeout));
     }
     runtime.block_on(async {
-        let mut shutdown = ShutdownSignal::install()?;
+        let shutdown = ShutdownSignal::install()?;
         let reload_signal = ReloadSignal::install(&arguments.config, &config)?;
-        tokio::select! {
-            result = agent::run(reload_signal, &arguments.config, config, credentials) => result,
-            () = shutdown.wait() => Ok(()),
-        }
+        agent::run(shutdown, reload_signal, &arguments.config, config, credentials).await
     })
 }

@@ -17,6 +17,7 @@ use crate::{
     logs::Logs,
     metrics::Metrics,
     programs::ProgramDigests,
+    redirects::Redirects,
     working_directories::WorkingDirectories,
 };
 
@@ -31,6 +32,7 @@ pub(crate) struct Host {
     pub final_saves: FinalSaves,
     pub launcher: Launcher,
     pub programs: ProgramDigests,
+    pub redirects: Redirects,
     pub logs: Logs,
     pub metrics: Metrics,
     pub reporter: Reporter<AgentReport>,

@@ -291,6 +291,7 @@ async fn enforce_directive(
     };
     tokio::select! {
         () = wait_for_directive(assignment.clone(), |directive| directive == Directive::Stop) => {}
+        () = host.redirects.wait_for_end() => {}
         () = retire_timeout => {
             tracing::warn!("the retired instance did not exit within retire_timeout_ms");
         }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use splice_api::ShutdownState;
 
+use crate::redirects::REDIRECT_TIMEOUT;
+
 /// A holder gets SIGTERM once nothing could move it for this long. It exceeds an election, an
 /// agent's restart, and the delay between two attempts.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a source may go on redirecting a gateway that has not followed its move.
-const REDIRECT_TIMEOUT: Duration = Duration::from_secs(25);
 /// The time for forced attempts after the first SIGTERM.
 const MAX_FORCED_PERIOD: Duration = Duration::from_secs(30);
 /// The time for exits and failovers after the second SIGTERM.
