@@ -46,7 +46,7 @@ pub struct AgentHeartbeat {
     pub missing_address_count: u32,
     /// The agent cannot write the files of a launch.
     pub has_data_directory_failed: bool,
-    /// `None` from release 0.2.0, whose agent cannot start a replica.
+    /// The agent's release.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub release: Option<crate::Release>,
     /// `agent --stop-instances` is running, so the host gets no new instances.
@@ -130,15 +130,15 @@ pub struct GatewayHeartbeat {
     pub silent_services: Vec<ServiceId>,
     /// How long the holders of those have been silent while another answered, and none returned.
     pub holder_silences_ms: std::collections::BTreeMap<splice_proto::id::InstanceId, u64>,
-    /// Always set. A leader of release 0.2.0 withholds URLs with a path or a wildcard name without it.
+    /// Always set. Nothing reads it, but control nodes of release 0.4.0 encode it by position.
     pub supports_extended_urls: bool,
     /// The version of the refusals that each instance of a `RouteFence` has acknowledged to it.
     pub relayed_refusals: std::collections::BTreeMap<splice_proto::id::InstanceId, MapVersion>,
     pub profile: crate::GatewayProfile,
-    /// `None` from release 0.2.0.
+    /// The lowest release of its processes. `None` until each old one has reported.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub release: Option<crate::Release>,
-    /// Neither this process nor an old one that still serves clients is of release 0.2.0.
+    /// Always set. A leader of release 0.4.0 refuses replicas without it.
     pub supports_replicas: bool,
     /// The services whose holder has announced its finish on a link, each with that holder's generation.
     pub finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,

@@ -100,12 +100,6 @@ impl Consensus {
             let now_ms = self.leader_state.clock.get_time_ms();
             scheduler.check_registration(&*self.replica.map.read().await, &command, now_ms)?;
         }
-        if command.may_add_replicas() {
-            let check = |scheduler: &Scheduler, map: &RouteMap, now_ms| {
-                scheduler.check_replica_support(map, &command, now_ms)
-            };
-            self.read_scheduler(check).await??;
-        }
         let _step_guard = self.leader_state.clock.step_lock.read().await;
         self.commit_proposal(version, actor, idempotency_key, command).await
     }

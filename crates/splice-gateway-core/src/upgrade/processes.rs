@@ -113,7 +113,6 @@ impl ProcessTable {
             // An old process may have heard a holder that the newest cannot reach.
             heartbeat.holder_silences_ms.clear();
             let latest = process.heartbeat.as_ref();
-            heartbeat.supports_replicas &= latest.is_some_and(|(_, it)| it.supports_replicas);
             heartbeat.release = heartbeat.release.min(latest.and_then(|(_, it)| it.release));
             let finishes = latest.iter().flat_map(|(_, it)| &it.finished_generations);
             for (&service_id, &generation) in finishes {

@@ -64,13 +64,13 @@ fn node_reports_the_holders_of_each_process_that_answers() {
 }
 
 #[test]
-fn process_without_a_summary_gets_no_poll_and_forbids_replicas() {
+fn process_without_a_summary_gets_no_poll_and_has_no_release() {
     let mut table = create_table(&[9, 9]);
     let summary = ProcessSummary { heartbeat: create_heartbeat(&[], &[]), ..Default::default() };
     table.record_summary(1, summary, get_start_time());
     assert_eq!([0, 1, 1].map(|index| table.take_poll(index)), [false, true, false]);
     let heartbeat = merge_heartbeat(&table, 0, create_heartbeat(&[], &[]));
-    assert_eq!((heartbeat.supports_replicas, heartbeat.release), (false, None));
+    assert_eq!(heartbeat.release, None);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The placement of replicas, and the choice between a holder and its replica.
 
 use splice_api::*;
-use splice_map::{Command, FormatVersion, SchedulerConfig};
+use splice_map::{Command, SchedulerConfig};
 use splice_proto::{id::InstanceId, route::Placement};
 
 use crate::{
@@ -593,23 +593,8 @@ fn holder_that_cannot_replicate_gets_no_replica_and_shows_why() {
 }
 
 #[test]
-fn replicas_are_refused_until_every_node_supports_them() {
-    assert!(set_replicas(1).restrict_to_version(FormatVersion::V2).is_err());
+fn invalid_replica_settings_are_refused() {
     let mut fleet = Fleet::with_service();
-    let check_support = |fleet: &mut Fleet| {
-        fleet.tick();
-        let result =
-            fleet.scheduler.check_replica_support(&fleet.map, &set_replicas(1), fleet.now_ms);
-        result.err().map(|error| error.message)
-    };
-    fleet.gateway_loads.insert("g1".into(), Default::default());
-    fleet.host_loads.insert("h2".into(), Default::default());
-    assert_contains(check_support(&mut fleet), "gateway g1 to be upgraded");
-    fleet.gateway_loads.clear();
-    assert_contains(check_support(&mut fleet), "host h2 to be upgraded");
-    fleet.host_loads.clear();
-    assert_eq!(check_support(&mut fleet), None);
-
     assert_contains(fleet.apply(set_replicas(2)).err().map(|it| it.message), "replicas is 2");
     let external = ServiceSpec { command: Vec::new(), ..build_replicated_spec(1) };
     let error = fleet.apply(Command::CreateService(external)).err();
