@@ -103,8 +103,7 @@ impl MoveRecord {
     }
 
     pub fn has_attempts_left(&self) -> bool {
-        self.has_cause(DepartureCause::Shutdown)
-            || self.status.attempt_count < self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS)
+        self.status.attempt_count < self.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS)
     }
 
     fn compute_retry_delay_ms(&self) -> u64 {
@@ -509,9 +508,9 @@ impl ServiceRecord {
         let record = self.get_move_mut(move_id)?;
         let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
         // A service that refuses now may accept before its host's deadline.
-        let is_refused = !is_retryable
-            && attempt.target_failure.is_none()
-            && !record.has_cause(DepartureCause::Shutdown);
+        let is_retried_until_deadline = record.has_cause(DepartureCause::Shutdown)
+            && record.get_deadline_ms() > Some(cluster.time_ms);
+        let is_refused = !is_retryable && attempt.target_failure.is_none();
         let has_attempts = record.has_attempts_left();
         // The policy exists to change addresses, which a service that cannot move can still do.
         let should_readdress = can_readdress
@@ -522,7 +521,8 @@ impl ServiceRecord {
         if should_readdress {
             record.convert_to_readdress(reason.clone());
         }
-        let should_retry = should_readdress || !is_refused && has_attempts;
+        let should_retry =
+            should_readdress || is_retried_until_deadline || !is_refused && has_attempts;
         record.status.is_service_fault = is_service_fault && attempt.target_failure.is_none();
         record.status.reason = attempt.target_failure.or(Some(reason));
         record.status.phase = MovePhase::Queued;

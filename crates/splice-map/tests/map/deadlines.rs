@@ -178,6 +178,24 @@ fn shutdown_retries_a_refused_move_without_force_until_sigterm() {
 }
 
 #[test]
+fn move_of_an_interrupted_shutdown_ends_at_its_deadline() {
+    for has_target_host in [false, true] {
+        let mut fleet = Fleet::with_slow_holders(2, 1, 0);
+        fleet.set_shutdown_state("h1", !has_target_host);
+        let source = fleet.get_holder("s0").instance_id;
+        fleet.report_shutdown("h0", source, 100_000);
+        fleet.run_with_slow_starts(99_000, |_| u64::MAX);
+        let expected = match has_target_host {
+            true => ShutdownState::StartsFail,
+            false => ShutdownState::Blocked { attempt_count: 0 },
+        };
+        assert_eq!(fleet.get_shutdown_state(source), expected);
+        fleet.run_with_slow_starts(31_000, |_| u64::MAX);
+        assert_eq!(fleet.get_shutdown_state(source), ShutdownState::Holding);
+    }
+}
+
+#[test]
 fn holder_that_waits_for_a_budget_is_not_blocked() {
     let mut fleet = Fleet::with_slow_holders(2, 9, 0);
     (1..9).for_each(|index| _ = fleet.request_move(build_move(&format!("s{index}"))));
