@@ -12,3 +12,6 @@ Found by an independent tester of the core, a model. A service on a cordoned hos
 
 **Open.** A second independent tester, a model, showed both costs on a cluster. The refused removal (`tests/known_bugs/scripts/cordoned_host_cannot_be_removed.py`) harms no client,
 so the fix stays. The cordon after an earlier evacuation needs a mark on the host that `uncordon` clears, which was not built.
+
+**Since release 0.5.0** the removal succeeds. An agent that is stopped with only such sources left waits up to 25 s for them, stops them, and reports their exits
+(`test_emptied_host_can_be_removed_after_a_gateway_has_crashed`).

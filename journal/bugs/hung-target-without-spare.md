@@ -12,3 +12,5 @@ A target that can get no spare is abandoned, as before.
 the hung target instead of exiting still loses the service (one run). By reading, so does one that exits for a lock that several hosts share.
 
 **Tests.** `hung_targets_that_fill_the_budget_are_replaced_in_time`, `hung_target_is_abandoned_if_a_spare_exits_beside_it`.
+
+**Since release 0.5.0** a shutdown is [an evacuation with a deadline](../shutdown-deadline.md), which fixes the open case. Its script became an ordinary test.

@@ -26,3 +26,6 @@ Only the source or control can tell the gateway the new address, and it reaches 
 
 **Tests.** `test_source_redirects_after_its_retire_timeout_or_sigterm`, `released_source_redirects_a_gateway_with_clients_until_its_tunnel_timeout`,
 `redirect_that_a_gateway_has_read_does_not_end_a_later_one` and `extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits`.
+
+**Considered for release 0.5.0.** The gateway could ask its peers for the route. Gateways share only the unauthenticated UDP socket for forwarded QUIC packets, so that needs
+a new authenticated channel, and control's signature on each route, or one gateway could misdirect another's clients. It was not built.

@@ -17,3 +17,5 @@ that shares a resource with a target that needs over about 22 s makes it miss th
 
 **Tests.** `slow_target_of_a_terminating_holder_is_kept`, `hung_target_of_a_terminating_holder_is_replaced_in_time`,
 `host_on_which_every_start_hangs_loses_no_terminating_holder`, `spare_target_replaces_a_target_that_exits` and `invariants_hold_with_spare_targets`.
+
+**Since release 0.5.0** a shutdown is [an evacuation with a deadline](../shutdown-deadline.md), which fixes the open case. Its script became an ordinary test.

@@ -15,3 +15,5 @@ status 0 for a promoted replica that was dead or could not restore. Without that
 `test_exit_status_omits_services_that_fail_over`). Only control knows the outcome, and the command must work without it.
 
 **Tests.** `test_exit_status_names_a_holder_whose_replica_died_without_control`, `test_exit_status_names_a_holder_that_fails_over`.
+
+**Since release 0.5.0** a shutdown is [an evacuation with a deadline](../shutdown-deadline.md), which fixes the open case. Its script became an ordinary test.

@@ -16,3 +16,5 @@ whenever no process can start, which needs no lock.
 **Cost.** None.
 
 **Test.** `tests/known_bugs/scripts/spare_target_waits_for_next_replica.py`, which is expected to fail.
+
+**Since release 0.5.0** a shutdown is [an evacuation with a deadline](../shutdown-deadline.md), which fixes the open case. Its script became an ordinary test.

@@ -26,3 +26,5 @@ The limit does not cover a resource that several target hosts share.
 **Tests.** `overloaded_host_starts_the_targets_that_fit_into_the_termination_timeout`. `targets_that_compete_for_a_host_are_kept` gave each start a fixed 20 s,
 however many competed. Its starts now share one resource, and it failed without the fix too. An independent tester, a model, judged the old workload valid,
 so it remains as the expected failure `slow_targets_that_do_not_compete_all_start_at_once`.
+
+**Since release 0.5.0** a shutdown is [an evacuation with a deadline](../shutdown-deadline.md), which fixes the open case. Its script became an ordinary test.

@@ -12,3 +12,5 @@ target, and both missed the deadline. Another spare took the slot that a second 
 `hung_target_of_a_terminating_holder_is_replaced_in_time`, and of 9 s in `host_on_which_every_start_hangs_loses_no_terminating_holder`.
 
 **Test.** `target_that_starts_as_slowly_as_its_holder_gets_no_spare`.
+
+**Since release 0.5.0** a shutdown is [an evacuation with a deadline](../shutdown-deadline.md), which fixes the open case. Its script became an ordinary test.
