@@ -78,6 +78,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 ## The control plane
 
 - [Scheduler: a planner on the leader, with budgets and pacing](scheduler.md)
+- [A shutdown is an evacuation with a deadline](shutdown-deadline.md)
 - [Placing services by load](host-balance.md)
 - [How a control node knows that its disk is current](control-disk-evidence.md)
 - [Hedged calls to control nodes](control-failover.md)

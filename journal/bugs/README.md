@@ -390,6 +390,8 @@
 - [A second kill of the holder within 60 s discarded a replica in sync](second-kill-discarded-replica.md)
 - [A second restore made a replaced revision pending](second-restore-revision.md)
 - [A Rust service that sent between its snapshot and its release ended, with all its state](send-in-pause-ends-holder.md)
+- [The stop timeout killed a server during its final save](final-save-interrupted.md)
+- [A rolling update replaced the holder with pods that could not join](unjoined-pod-counts-as-ready.md)
 - [A shutdown abandoned a target that would have been ready in time](shutdown-abandons-slow-target.md)
 - [`agent --stop-instances` exited with 0 after the loss of a hung holder](shutdown-hides-hung-holder.md)
 - [`agent --stop-instances` exited with 0 after a replicated service had lost both instances](shutdown-hides-loss-of-replicated-service.md)
