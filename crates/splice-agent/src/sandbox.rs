@@ -4,6 +4,8 @@
 //! sibling of it and of its ancestors. Each ruleset is also a domain of its own, whose processes
 //! cannot trace, signal or read the `/proc` entries of a process outside it.
 
+mod truncation;
+
 use std::{
     collections::BTreeSet,
     fs, io,
@@ -17,6 +19,7 @@ use landlock::{
     RulesetCreatedAttr, Scope,
 };
 use rustix::fs::{Mode, OFlags};
+use seccompiler::BpfProgram;
 
 use crate::mounts::{list_aliases, read_mounts};
 
@@ -24,15 +27,26 @@ use crate::mounts::{list_aliases, read_mounts};
 #[derive(Clone)]
 pub(crate) struct Sandbox {
     protected_paths: Vec<PathBuf>,
+    /// Denies what the kernel's Landlock cannot.
+    pub filter: Option<BpfProgram>,
 }
 
 impl Sandbox {
     /// Fails if the kernel does not enforce Landlock.
     pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
-        let sandbox = Self { protected_paths };
+        let mut sandbox = Self { protected_paths, filter: None };
         sandbox.resolve_paths()?.build_ruleset(&[], None)?;
-        let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-        if ruleset.handle_access(AccessFs::Refer).is_err() {
+        let is_enforced = |access: AccessFs| {
+            let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+            ruleset.handle_access(access).is_ok()
+        };
+        if !is_enforced(AccessFs::Truncate) {
+            sandbox.filter = Some(truncation::build_filter().context(
+                "isolate_instances needs Linux 6.2 on this architecture, or an instance could \
+                 empty the agent's files",
+            )?);
+        }
+        if !is_enforced(AccessFs::Refer) {
             tracing::warn!(
                 "this kernel has Landlock ABI 1, so instances cannot rename or link a file into \
                  another directory: use Linux 5.19, or set isolate_instances = false"
@@ -51,7 +65,7 @@ impl Sandbox {
         let paths = targets
             .chain(names)
             .flat_map(|path| list_aliases(&mounts, &path).into_iter().chain([path]));
-        Ok(Self { protected_paths: paths.collect() })
+        Ok(Self { protected_paths: paths.collect(), filter: self.filter.clone() })
     }
 
     /// Returns a ruleset that withholds the protected paths, except `own_paths` below them.

@@ -57,3 +57,11 @@ pub(crate) fn enforce_ruleset(command: &mut Command, ruleset: OwnedFd) {
     // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
     unsafe { command.pre_exec(restrict) };
 }
+
+/// Installs the seccomp `filter` in the process.
+pub(crate) fn enforce_filter(command: &mut Command, filter: seccompiler::BpfProgram) {
+    let install =
+        move || seccompiler::apply_filter(&filter).map_err(|_| io::Error::last_os_error());
+    // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
+    unsafe { command.pre_exec(install) };
+}
