@@ -21,6 +21,10 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Extending the link and checkpoint formats](wire-versions.md)
 - [Raising a format version only on request](versions-on-request.md)
 
+## Process images
+
+- [Namespaces for an unmodified server, without root](child-namespaces.md)
+
 ## Gateways
 
 - [The gateway's core](gateway-core.md)

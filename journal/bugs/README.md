@@ -122,8 +122,8 @@
 - [SIGTERM interrupted the first asynchronous handler since a move](forced-pause-interrupts-first-handler.md)
 - [SIGTERM lost the state of a Python or TypeScript holder whose work outlasted the pause](forced-pause-outlasts-freeze-timeout.md)
 - [Idle clients took the descriptors of a `--forward` sidecar's links](forward-descriptor-reserve.md)
+- [An instance could empty the agent's files on Linux 5.13 to 6.1](truncation-before-landlock-3.md)
 - [`--forward` gave remote clients the trust of loopback](forward-loopback-trust.md)
-- [`--forward` in another address family than control's gives clients the trust of loopback](forward-other-family.md)
 - [A forwarded server's reset overtook its complete response](forward-reset-overtakes-response.md)
 - [A hold that `handle_freeze` took in a forced drain blocked the next checkpoint, in Python and TypeScript](freeze-hook-hold-blocks-checkpoint.md)
 - [Moves less than 30 s apart kept an incomplete request open for good](frequent-moves-kept-incomplete-requests.md)
