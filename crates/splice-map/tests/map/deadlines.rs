@@ -257,3 +257,20 @@ fn reported_cause_overrides_the_text_of_an_exit() {
         assert_eq!(fleet.count_takeovers(), expected_takeover_count);
     }
 }
+
+#[test]
+fn replica_on_the_only_other_host_is_promoted_for_a_hung_target_but_not_a_slow_one() {
+    for (trigger, start_ms) in TRIGGERS.map(|it| [(it, 20_000), (it, u64::MAX)]).concat() {
+        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+        let spec = build_spec("s0", "tcp://0.0.0.0:1");
+        let spec = ServiceSpec { replicas: 1, host: Some("h0".to_owned()), ..spec };
+        fleet.apply(splice_map::Command::CreateService(spec)).unwrap();
+        fleet.run_for(1_000);
+        let replica_id = fleet.get_service("s0").replicas[0].instance_id;
+        let duration_ms = fleet.start_departures(trigger);
+        fleet.run_with_slow_starts(duration_ms, |_| start_ms);
+        let holder = fleet.get_holder("s0");
+        assert_eq!(holder.host, "h1");
+        assert_eq!(holder.instance_id == replica_id, start_ms == u64::MAX, "{trigger:?}");
+    }
+}
