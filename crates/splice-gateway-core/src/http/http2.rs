@@ -11,6 +11,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use splice_api::Scheme;
 use splice_http::{
     hpack::{DEFAULT_TABLE_SIZE, Decoder, Field, encode_size_update},
     http2::{
@@ -159,6 +160,10 @@ impl Http2Filter {
             input.len()
         } else if state.preface_len < PREFACE.len() {
             state.is_other_protocol = input[0] != PREFACE[state.preface_len];
+            // A server that also accepts HTTP/1 would get requests that nothing has checked.
+            if state.is_other_protocol && destination.scheme == Scheme::Wss {
+                return Err(create_error("the client chose h2, and sent no HTTP/2 preface"));
+            }
             state.preface_len += 1;
             1
         } else {

@@ -151,6 +151,12 @@ fn request_for_another_service_gets_status_421_between_the_frames_of_the_service
 }
 
 #[test]
+fn http1_on_a_wss_connection_with_h2_is_refused() {
+    let input = b"POST / HTTP/1.1\r\nHost: b.test\r\n\r\n".to_vec();
+    assert!(relay_connection(input, [b""; 2], 1).is_err());
+}
+
+#[test]
 fn status_421_confirms_a_reduced_header_table() {
     let last = END_STREAM | END_HEADERS;
     for (size, update) in [(0, &b"\x20"[..]), (1337, b"\x3f\x9a\x0a"), (4096, b""), (65536, b"")] {

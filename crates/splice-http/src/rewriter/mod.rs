@@ -21,7 +21,8 @@ use crate::{
 /// One call stops after this much output, because literals expand an HTTP/2 header block.
 const OUTPUT_STEP_LEN: usize = 32 << 10;
 
-/// Rewrites the input of one stream: an HTTP/1 request, or an HTTP/2 connection.
+/// Rewrites the input of one stream, if that is an HTTP/1 request or an HTTP/2 connection. Any
+/// other protocol passes unchanged.
 ///
 /// After each [`Self::push_input`], call [`Self::poll_output`] until it returns no bytes.
 #[derive(Serialize, Deserialize)]
@@ -35,11 +36,14 @@ pub struct RequestRewriter {
 
 #[derive(Serialize, Deserialize)]
 enum Position {
+    /// The first bytes are withheld until they show the protocol.
+    Start,
     Head,
     ChunkedBody(Body),
     /// No header can follow. The gateway gives each HTTP/1 request a stream of its own.
     End,
-    Preface,
+    /// This much of the HTTP/2 preface has passed.
+    Preface(usize),
     /// `remaining_len` is the rest of a frame that is no part of a header block.
     Frames {
         decoder: Decoder,
@@ -48,12 +52,13 @@ enum Position {
 }
 
 impl RequestRewriter {
-    pub fn for_http1(origin: ClientOrigin) -> Self {
-        Self { origin, position: Position::Head, unparsed: Vec::new(), scanned_len: 0 }
+    pub fn new(origin: ClientOrigin) -> Self {
+        Self { origin, position: Position::Start, unparsed: Vec::new(), scanned_len: 0 }
     }
 
+    /// Rewrites only HTTP/2, and so never withholds the bytes of another protocol.
     pub fn for_http2(origin: ClientOrigin) -> Self {
-        Self { position: Position::Preface, ..Self::for_http1(origin) }
+        Self { position: Position::Preface(0), ..Self::new(origin) }
     }
 
     pub fn push_input(&mut self, data: &[u8]) {
@@ -82,6 +87,11 @@ impl RequestRewriter {
     /// Returns how much of `input` it has consumed, or `None` if it needs more.
     fn rewrite_step(&mut self, input: &[u8], output: &mut Vec<u8>) -> io::Result<Option<usize>> {
         let unchanged_len = match &mut self.position {
+            Position::Start => {
+                let Some(position) = detect_protocol(input) else { return Ok(None) };
+                self.position = position;
+                0
+            }
             Position::Head => return self.rewrite_head(input, output),
             // Some servers merge trailers into the headers.
             Position::ChunkedBody(Body::Line(LineKind::Trailer, _)) => {
@@ -100,14 +110,13 @@ impl RequestRewriter {
                 body.consume_bytes(step).map_err(|_| create_error("an HTTP chunk is malformed"))?
             }
             Position::End => input.len(),
-            // A server may accept HTTP/1 on the same port, so nothing else may pass.
-            Position::Preface if !input.starts_with(PREFACE) => {
-                let error = || create_error("the client chose h2, and sent no HTTP/2 preface");
-                return PREFACE.starts_with(input).then_some(None).ok_or_else(error);
-            }
-            Position::Preface => {
-                self.position = Position::Frames { decoder: Decoder::default(), remaining_len: 0 };
-                PREFACE.len()
+            &mut Position::Preface(len) => {
+                self.position = match len + 1 {
+                    _ if input[0] != PREFACE[len] => Position::End,
+                    next_len if next_len < PREFACE.len() => Position::Preface(next_len),
+                    _ => Position::Frames { decoder: Decoder::default(), remaining_len: 0 },
+                };
+                1
             }
             Position::Frames { remaining_len: remaining_len @ 1.., .. } => {
                 let len = input.len().min(*remaining_len);
@@ -172,6 +181,19 @@ impl RequestRewriter {
             ..=MAX_BLOCK_LEN => Ok(end),
             _ => Err(create_error("the head or a trailer of an HTTP request exceeds 256 KiB")),
         }
+    }
+}
+
+/// Returns `None` if `input` is too short to tell.
+fn detect_protocol(input: &[u8]) -> Option<Position> {
+    if PREFACE.starts_with(&input[..input.len().min(PREFACE.len())]) {
+        return (input.len() >= PREFACE.len()).then_some(Position::Preface(0));
+    }
+    let mut request = httparse::Request::new(&mut []);
+    match (request.parse(input), request.version) {
+        (Ok(Status::Partial), None) if input.len() <= MAX_BLOCK_LEN => None,
+        (Err(_), None) => Some(Position::End),
+        _ => Some(Position::Head),
     }
 }
 

@@ -58,7 +58,7 @@ fn claims_leave_the_head_and_the_trailers_but_not_the_body() {
          Transfer-Encoding: chunked\r\n\r\n{body}Digest: 2\r\n\r\nX-Real-IP: upgraded\r\n"
     );
     for step_len in STEP_LENS {
-        let rewriter = RequestRewriter::for_http1(create_origin("::ffff:192.0.2.1", false));
+        let rewriter = RequestRewriter::new(create_origin("::ffff:192.0.2.1", false));
         let output = rewrite_input(rewriter, input.as_bytes(), step_len).unwrap();
         assert_eq!(String::from_utf8(output).unwrap(), expected);
     }
@@ -81,7 +81,7 @@ fn claim_in_the_dynamic_table_leaves_every_later_request() {
     ];
     let request: [Field; _] = request.map(|(name, value)| (name.into(), value.into()));
     for step_len in STEP_LENS {
-        let rewriter = RequestRewriter::for_http2(create_origin("2001:db8::1", true));
+        let rewriter = RequestRewriter::new(create_origin("2001:db8::1", true));
         let output = rewrite_input(rewriter, &input, step_len).unwrap();
         assert_eq!(decode_blocks(&output), [&request[..], &request[1..2], &request[..]]);
     }
@@ -98,14 +98,28 @@ fn expanded_blocks_are_returned_in_bounded_steps() {
 }
 
 #[test]
+fn other_protocol_passes_unchanged_and_at_once() {
+    let origin = create_origin("::1", true);
+    for step_len in STEP_LENS {
+        for (rewriter, input) in [
+            (RequestRewriter::new(origin), &b"\x10\x0c\0\x04MQTT"[..]),
+            (RequestRewriter::new(origin), b"PING\r\n"),
+            (RequestRewriter::for_http2(origin), b"PRI"),
+            (RequestRewriter::for_http2(origin), b"PUT / HTTP/1.1\r\nX-Real-IP: 1\r\n"),
+        ] {
+            assert_eq!(rewrite_input(rewriter, input, step_len).unwrap(), input);
+        }
+    }
+}
+
+#[test]
 fn input_that_could_hide_a_claim_is_refused() {
     let origin = create_origin("::1", true);
     let endless_head = [&b"GET / HTTP/1.1\r\nA: "[..], &[b'a'; MAX_BLOCK_LEN]].concat();
     for (rewriter, input) in [
-        (RequestRewriter::for_http2(origin), &b"GET / HTTP/1.1\r\n"[..]),
-        (RequestRewriter::for_http1(origin), b"GET / HTTP/1.1\r\nA: b\r\n X-Real-IP: 1\r\n\r\n"),
-        (RequestRewriter::for_http1(origin), b"GET / HTTP/1.1\r\nA: b\rX-Real-IP: 1\r\n\r\n"),
-        (RequestRewriter::for_http1(origin), &endless_head),
+        (RequestRewriter::new(origin), &b"GET / HTTP/1.1\r\nA: b\r\n X-Real-IP: 1\r\n\r\n"[..]),
+        (RequestRewriter::new(origin), b"GET / HTTP/1.1\r\nA: b\rX-Real-IP: 1\r\n\r\n"),
+        (RequestRewriter::new(origin), &endless_head),
     ] {
         assert!(rewrite_input(rewriter, input, 1000).is_err());
     }

@@ -2,11 +2,14 @@
 
 use std::{
     env,
-    net::{SocketAddr, ToSocketAddrs},
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
 };
 
 use anyhow::{Context, Result};
-use splice_api::{LAUNCH_FILE_VARIABLE, LaunchFile};
+use ipnet::IpNet;
+use splice_api::{LAUNCH_FILE_VARIABLE, LaunchFile, Scheme};
+use splice_http::{ClientOrigin, RequestRewriter};
+use splice_sdk::ClientInfo;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ForwardArguments {
@@ -17,6 +20,10 @@ pub(crate) struct ForwardArguments {
     /// Start each relayed connection with a PROXY protocol v2 header.
     #[arg(long, requires = "forward")]
     pub(super) proxy_protocol: bool,
+    /// Pass on X-Forwarded-For and similar headers unchanged from this address or network, such as
+    /// a CDN's. Those of other clients are replaced. It may be repeated.
+    #[arg(long = "trusted-proxy", value_name = "CIDR", requires = "forward", value_parser = parse_network)]
+    trusted_proxies: Vec<IpNet>,
     /// Offer another TCP port of COMMAND, such as one for metrics, at this address of the holder's
     /// host. It may be repeated.
     #[arg(long = "expose", value_name = "HOST:PORT", requires = "forward", value_parser = resolve_address)]
@@ -26,6 +33,18 @@ pub(crate) struct ForwardArguments {
 impl ForwardArguments {
     pub fn is_enabled(&self) -> bool {
         self.address.is_some()
+    }
+
+    /// Returns `None` if `client` is a trusted proxy, or is not known to speak HTTP.
+    pub(super) fn create_rewriter(&self, client: &ClientInfo) -> Option<RequestRewriter> {
+        let ip = client.client_address.ip().to_canonical();
+        let origin = ClientOrigin { ip, has_tls: client.protocol != Scheme::Ws };
+        match client.protocol {
+            _ if self.trusted_proxies.iter().any(|network| network.contains(&ip)) => None,
+            Scheme::Ws | Scheme::Wss => Some(RequestRewriter::new(origin)),
+            Scheme::Tls => Some(RequestRewriter::for_http2(origin)),
+            _ => None,
+        }
     }
 }
 
@@ -56,6 +75,11 @@ impl LaunchDetails {
             control_addresses: Vec::new(),
         }
     }
+}
+
+fn parse_network(text: &str) -> Result<IpNet> {
+    let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+    network.context("expected an IP address, or a network such as 192.0.2.0/24")
 }
 
 /// Prefers IPv4, because a server that is told `localhost` most often listens there.

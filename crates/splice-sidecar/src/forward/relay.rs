@@ -9,6 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
+use splice_http::RequestRewriter;
 use splice_image::{ConnectionKey, ConnectionQueues, DetachedConnection};
 use splice_io::socket::get_send_queue_len;
 use splice_sdk::{Context, StreamId};
@@ -37,6 +38,8 @@ pub(super) struct Relay {
     /// Client bytes that the server has not taken. The stream is paused while there are any.
     #[serde(with = "serde_bytes")]
     pending_input: Vec<u8>,
+    /// The client's bytes pass through it. It has no output while `pending_input` is empty.
+    rewriter: Option<Box<RequestRewriter>>,
     input_state: InputState,
     has_output_ended: bool,
     /// A write has reported the server's reset, which follows the output that is still unread.
@@ -77,6 +80,7 @@ impl Relay {
             client,
             connection: Connection::default(),
             pending_input: header,
+            rewriter: None,
             input_state: InputState::Open,
             has_output_ended: false,
             has_server_reset: false,
@@ -108,6 +112,10 @@ impl Relay {
     /// Records that the server answers an HTTP request, perhaps with a WebSocket.
     pub fn expect_http_response(&mut self) {
         self.output_position = OutputPosition::Head(Vec::new());
+    }
+
+    pub fn set_rewriter(&mut self, rewriter: Option<RequestRewriter>) {
+        self.rewriter = rewriter.map(Box::new);
     }
 
     /// Closes a WebSocket with status 1012. Returns false for other streams, and on a second call.
@@ -196,7 +204,30 @@ impl Relay {
         self.flush_input(context)
     }
 
-    pub fn write_input(&mut self, context: &mut Context, mut data: &[u8]) -> io::Result<()> {
+    pub fn write_input(&mut self, context: &mut Context, data: &[u8]) -> io::Result<()> {
+        let Some(rewriter) = &mut self.rewriter else { return self.queue_input(context, data) };
+        rewriter.push_input(data);
+        self.queue_rewritten_input(context)
+    }
+
+    /// Takes the rewriter's output only as fast as the server does, because it may expand the input.
+    fn queue_rewritten_input(&mut self, context: &mut Context) -> io::Result<()> {
+        while let Some(rewriter) = &mut self.rewriter {
+            if !self.pending_input.is_empty() {
+                context.pause_reading(self.stream);
+                break;
+            }
+            let data = rewriter.poll_output()?;
+            self.rewriter.take_if(|rewriter| rewriter.is_complete());
+            if data.is_empty() {
+                break;
+            }
+            self.queue_input(context, &data)?;
+        }
+        Ok(())
+    }
+
+    fn queue_input(&mut self, context: &mut Context, mut data: &[u8]) -> io::Result<()> {
         if self.is_checked() && self.pending_input.is_empty() {
             data = self.write_to_server(context, data)?;
         }
@@ -218,6 +249,7 @@ impl Relay {
         if !self.pending_input.is_empty() {
             let input = std::mem::take(&mut self.pending_input);
             self.pending_input = self.write_to_server(context, &input)?.to_vec();
+            self.queue_rewritten_input(context)?;
             if !self.pending_input.is_empty() {
                 return Ok(());
             }

@@ -1,0 +1,28 @@
+# The client's address in a forwarded server's HTTP headers
+
+## Problem
+
+Under Rack behind `--forward`, `request.ip` was whatever the client had sent as `X-Forwarded-For`. Servers expect a proxy in front of them to replace that
+header. The real peer address is not enough: a server that is configured for a proxy believes the header from any peer.
+
+## Which layer
+
+| option | result |
+|---|---|
+| The gateway, for every service | Not built. It would change the bytes that every library's service gets, and those already have the real address. Every HTTP/2 block would need encoding again, and a rollback to 0.4.0 would continue such a connection with the wrong dynamic table. |
+| The gateway, for marked services | Not built. It needs a field in the map, and has the same problem with a rollback. |
+| The sidecar, renaming each claim in place | Not built. A name of equal length keeps HPACK's table valid without a decoder, but the claim still reaches the server. |
+| The sidecar, with the gateway's decoder | Chosen. The gateway already gives each HTTP/1 request a stream of its own, so one head is rewritten and the rest is relayed. |
+
+HTTP/3 needs nothing. Each QUIC stream becomes its own TCP connection, so no HTTP/3 server can run behind `--forward`.
+
+## Details
+
+- A claim can sit in HPACK's dynamic table, so every block is decoded and sent as literals. One byte can expand to 4 KiB, so the rewriter
+  produces output only as fast as the server reads.
+- Trailers are filtered too, and punctuation in a name counts as a hyphen. CGI-style servers map `X_Forwarded_For` to the same variable.
+- The first design chose the HTTP version by ALPN, which the SDK does not keep. The first bytes decide instead. That left a gap: a client could choose `h2`,
+  and then pipeline HTTP/1 requests to a server that accepts both. The gateway now refuses that on `wss`. On `tls` another protocol stays allowed.
+- A trusted proxy's requests pass unchanged, as they would to a server that it reaches directly.
+
+The cost in CPU time was not measured. `tests/test_forward_headers.py` runs Node's HTTP/1 and HTTP/2 servers.
