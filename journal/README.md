@@ -43,6 +43,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [One matcher for listen URLs](listen-matcher.md)
 - [Routing each HTTP request](http-request-routing.md)
 - [Failures of an HTTP exchange](http-failures.md)
+- [The client's address in a forwarded server's HTTP headers](forwarded-headers.md)
 - [Fencing a change of a URL's owner](route-fence.md)
 - [New clients while a holder has no link](new-clients-without-a-link.md)
 - [A gateway that loses its links and its map at once](cut-without-a-map.md)
