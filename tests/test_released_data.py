@@ -64,6 +64,12 @@ def test_control_node_names_the_upgrade_path_to_an_older_peer(tmp_path: Path) ->
                 listener.accept()[0].close()
             return "one release at a time to 0.4.0" in Path(leader.log_file).read_text()
 
-        with context.wrap_socket(socket.create_server((peer.ip, 7400)), True) as listener:
+        def bind_listener() -> socket.socket | None:
+            """The killed process keeps its port until its last thread has exited."""
+            with contextlib.suppress(OSError):
+                return socket.create_server((peer.ip, 7400))
+            return None
+
+        with context.wrap_socket(wait_until(bind_listener, "the peer's port"), True) as listener:
             listener.settimeout(1)
             wait_until(accept_and_check_log, "the leader's refusal")

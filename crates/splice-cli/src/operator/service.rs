@@ -341,7 +341,7 @@ async fn check_removed_variables(
     let Some(environment) = &update.environment else { return Ok(()) };
     let request = session.client.get(fill_parameter(path::SERVICE_REVISIONS, name));
     let revisions: Vec<ServiceRevision> = match request.send().await {
-        // Control nodes of release 0.2.0 lack the call. The update reports an unknown service.
+        // The update reports an unknown service.
         Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(()),
         result => result?,
     };
