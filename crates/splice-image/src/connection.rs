@@ -5,6 +5,9 @@ use std::os::fd::RawFd;
 
 use serde::{Deserialize, Serialize};
 
+/// The `SO_MARK` of the packets that the engine sends for the relay. No filter may divert them.
+pub const RELAY_MARK: u32 = 1;
+
 /// Identifies a connection by its two addresses in the program's network namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ConnectionKey {

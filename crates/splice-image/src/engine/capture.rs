@@ -1,0 +1,350 @@
+//! The source's thread: rounds of copying, the freeze, and the release or the thaw.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+
+use super::batch::Tracee;
+use super::convergence::Convergence;
+use super::descriptors::DescriptionId;
+use super::descriptors::detached::UnheldConnections;
+use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
+use super::descriptors::table::{Snapshot, Table};
+use super::files::FileCatalog;
+use super::host::HostIdentity;
+use super::parallel::run_both;
+use super::process_state::capture_states;
+use super::program::ProgramState;
+use super::records::{FORMAT_VERSION, FinalState, Record, RecordWriter};
+use super::refusals::{RefusalList, convert_error};
+use super::stop::{StoppedTree, Stopper};
+use super::survey::{add_observed_refusals, check_process};
+use super::threads::interrupted::InterruptedCalls;
+use super::tracer::Tracer;
+use super::tracked::TrackedTree;
+use crate::events::EventSender;
+use crate::source::SourceCommand;
+use crate::{Cause, ClockOffsets, ImageError, SourceEvent};
+
+/// A round stops the program to update the skeleton's processes and descriptors, unless it has
+/// done so within this time.
+const MIN_STOP_INTERVAL: Duration = Duration::from_millis(20);
+/// A cause is often brief, such as the netlink socket of a name lookup. The program runs for each
+/// of these times before another attempt.
+const RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_millis(1), Duration::from_millis(4), Duration::from_millis(15)];
+/// The teardown of a large process would compete with a target on the same host.
+const TEARDOWN_DELAY: Duration = Duration::from_millis(20);
+
+/// Returns `Ok` after a release. Otherwise the program runs, and the error is `None` after a thaw.
+pub(crate) fn run_source(
+    program: &ProgramState,
+    commands: mpsc::Receiver<SourceCommand>,
+    events: &EventSender<SourceEvent>,
+) -> Result<(), Option<ImageError>> {
+    let mut calls = program.interrupted_calls.lock();
+    let writer = RecordWriter::new(events);
+    let files = FileCatalog::new(&writer, &program.file_hashes);
+    let clocks = program
+        .get_launch()
+        .and_then(|launch| ClockOffsets::read(&launch.root))
+        .map_err(convert_error)?;
+    let mut capture = Capture {
+        program,
+        events,
+        writer: &writer,
+        files: &files,
+        calls: &mut calls,
+        clocks,
+        tracer: Tracer::default(),
+        tracked: TrackedTree::default(),
+        table: Table::default(),
+        last_stop: None,
+        has_failed_stop: false,
+    };
+    match capture.handle_commands(&commands) {
+        Ok(Some(tree)) => {
+            std::thread::sleep(TEARDOWN_DELAY);
+            tree.kill();
+            Ok(())
+        }
+        result => {
+            if let Err(error) = capture.remove_control_areas() {
+                tracing::debug!("the control areas remain until the next move: {error:#}");
+            }
+            Err(result.err().map(convert_error))
+        }
+    }
+}
+
+struct Capture<'a> {
+    program: &'a ProgramState,
+    events: &'a EventSender<SourceEvent>,
+    writer: &'a RecordWriter<'a>,
+    files: &'a FileCatalog<'a>,
+    calls: &'a mut InterruptedCalls,
+    clocks: ClockOffsets,
+    tracer: Tracer,
+    tracked: TrackedTree,
+    /// The descriptors that the target has.
+    table: Table,
+    last_stop: Option<Instant>,
+    /// Threads may be seized and not stopped. Only the end of this thread releases them.
+    has_failed_stop: bool,
+}
+
+impl Capture<'_> {
+    /// Returns the stopped program after a release, and `None` after a thaw.
+    fn handle_commands(
+        &mut self,
+        commands: &mpsc::Receiver<SourceCommand>,
+    ) -> Result<Option<StoppedTree>> {
+        self.retry_refusals(|capture| match capture.program.list_refusals() {
+            refusals if refusals.is_empty() => Ok(()),
+            refusals => bail!(ImageError::Refused(refusals)),
+        })?;
+        self.send_header()?;
+        let mut convergence = Convergence::default();
+        let sockets = loop {
+            let start = Instant::now();
+            if self.last_stop.is_none_or(|time| time.elapsed() > MIN_STOP_INTERVAL) {
+                self.retry_refusals(Self::update_skeleton)?;
+            }
+            self.tracked.send_memory(self.files, self.writer, None)?;
+            let summary =
+                convergence.summarize_round(self.writer.take_byte_count(), start.elapsed());
+            self.events.send(SourceEvent::RoundEnded(summary));
+            match commands.recv() {
+                Ok(SourceCommand::StartRound) => {}
+                Ok(SourceCommand::Freeze(sockets)) => break sockets,
+                Ok(SourceCommand::Release) => bail!("the release precedes the freeze"),
+                Ok(SourceCommand::Thaw) | Err(_) => return Ok(None),
+            }
+        };
+        let relayed = sockets.iter().map(|socket| (socket.key, socket.fd)).collect();
+        let tree = self.retry_refusals(|capture| capture.freeze_program(&relayed))?;
+        self.events.send(SourceEvent::Frozen);
+        Ok(matches!(commands.recv(), Ok(SourceCommand::Release)).then_some(tree))
+    }
+
+    fn retry_refusals<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
+        for delay in RETRY_DELAYS {
+            match attempt(self) {
+                Err(error)
+                    if !self.has_failed_stop
+                        && (error.is::<ImageError>() || error.is::<Cause>()) =>
+                {
+                    std::thread::sleep(delay)
+                }
+                result => return result,
+            }
+        }
+        attempt(self)
+    }
+
+    fn send_header(&self) -> Result<()> {
+        let launch = self.program.get_launch()?;
+        let host = HostIdentity::read(
+            &Tracee::open(launch.root.clone())?,
+            self.program.cpu_features.clone(),
+            launch.is_root_user,
+        )?;
+        self.writer.send(&Record::Version(FORMAT_VERSION))?;
+        self.writer.send(&Record::Header {
+            root_pid: launch.root.pid,
+            host,
+            clocks: self.clocks.take_sample(),
+        })?;
+        // Hashing the executable takes long, so it precedes the first stop.
+        self.files.add_executable(&launch.root).map(drop)
+    }
+
+    fn stop_program(&mut self) -> Result<StoppedTree> {
+        let mut stopper = Stopper {
+            program: self.program,
+            tracer: &mut self.tracer,
+            calls: self.calls,
+            clocks: self.clocks,
+        };
+        let result = stopper.stop_tree();
+        (self.has_failed_stop, self.last_stop) = (result.is_err(), Some(Instant::now()));
+        result
+    }
+
+    /// Stops the program, and sends the changes of its processes and threads.
+    fn stop_and_send_tree(&mut self) -> Result<StoppedTree> {
+        let tree = self.stop_program()?;
+        let refusals = RefusalList::default();
+        for stopped in &tree.processes {
+            refusals.filter_result(
+                &stopped.process,
+                check_process(&stopped.process, &stopped.status, &refusals),
+            )?;
+        }
+        refusals.check()?;
+        // A retry would find the tracked processes ahead of the target's, so this is no refusal.
+        let result = self.tracked.synchronize(&mut self.tracer, &tree, self.files);
+        let update = result.map_err(|error| anyhow::anyhow!("{error:#}"))?;
+        if !update.removed_pids.is_empty() {
+            self.send_table(self.table.exclude_processes(&update.removed_pids), Vec::new())?;
+        }
+        self.writer.send(&Record::Tree(update))?;
+        Ok(tree)
+    }
+
+    fn send_table(&mut self, table: Table, fd_limits: Vec<(i32, i32)>) -> Result<()> {
+        let mut update = self.table.compare(&table);
+        update.fd_limits = fd_limits;
+        self.writer.send(&Record::Descriptors(update))?;
+        self.table = table;
+        Ok(())
+    }
+
+    /// Sends what the target builds ahead. Refusals wait for the freeze, as their causes may end.
+    fn update_skeleton(&mut self) -> Result<()> {
+        let start = Instant::now();
+        let tree = self.stop_and_send_tree()?;
+        let (refusals, features) =
+            (RefusalList::default(), self.program.observations.lock().features.clone());
+        let scanner = Scanner {
+            program: self.program,
+            files: self.files,
+            features: &features,
+            refusals: &refusals,
+            clocks: self.clocks,
+            relayed: None,
+        };
+        let (scanned, flags) = run_both(
+            || scanner.scan_tree(&tree),
+            || read_flags(&mut self.tracer, &self.tracked, self.writer, &tree),
+        );
+        let table = Snapshot::build(scanned?, &flags?, &refusals, false)?.table;
+        let fd_limits = list_fd_limits(&tree)?;
+        drop(tree);
+        tracing::debug!(duration = ?start.elapsed(), "stopped the program to update the skeleton");
+        self.last_stop = Some(Instant::now());
+        self.send_table(table, fd_limits)
+    }
+
+    /// Memory, descriptors and threads are read concurrently. After an error the program runs.
+    fn freeze_program(&mut self, relayed: &RelayedSockets) -> Result<StoppedTree> {
+        let start = Instant::now();
+        let tree = self.stop_and_send_tree()?;
+        let stop_time = start.elapsed();
+        let (refusals, features) =
+            (RefusalList::default(), self.program.observations.lock().features.clone());
+        let Self { program, files, writer, clocks, ref tracked, ref calls, ref mut tracer, .. } =
+            *self;
+        let scanner = Scanner {
+            program,
+            files,
+            features: &features,
+            refusals: &refusals,
+            clocks,
+            relayed: Some(relayed),
+        };
+        let capture_processes = |tracer: &mut Tracer| -> Result<_> {
+            let flags = read_flags(tracer, tracked, writer, &tree)?;
+            let mut states = Vec::new();
+            for stopped in tree.list_live() {
+                let result = capture_states(
+                    tracer,
+                    tracked.get_tracee(stopped)?,
+                    stopped,
+                    program.get_launch()?,
+                    calls,
+                    clocks,
+                );
+                states.extend(refusals.filter_result(&stopped.process, result)?);
+            }
+            Ok((flags, states, start.elapsed()))
+        };
+        let (memory_time, result) = run_both(
+            || tracked.send_memory(files, writer, Some(&refusals)).map(|()| start.elapsed()),
+            || -> Result<_> {
+                let (scanned, captured) =
+                    run_both(|| scanner.scan_tree(&tree), || capture_processes(tracer));
+                let (flags, processes, threads_time) = captured?;
+                let scan_time = start.elapsed();
+                Ok((
+                    Snapshot::build(scanned?, &flags, &refusals, true)?,
+                    processes,
+                    threads_time,
+                    scan_time,
+                ))
+            },
+        );
+        let (memory_time, (snapshot, processes, threads_time, scan_time)) = (memory_time?, result?);
+        let Snapshot { table, connections, listeners, relayed_keys } = snapshot;
+        add_observed_refusals(program, &refusals, |inode| {
+            table.descriptions.contains_key(&DescriptionId::Socket(inode))
+        });
+        refusals.check()?;
+
+        let unheld = relayed
+            .iter()
+            .filter(|(key, _)| !relayed_keys.contains(key))
+            .map(|(key, fd)| (*key, *fd));
+        let unheld = UnheldConnections::classify(unheld.collect(), &listeners)?;
+        self.send_table(table, list_fd_limits(&tree)?)?;
+        let mut detached = Vec::new();
+        let result = unheld.detach_all(&listeners, &mut detached);
+        if !detached.is_empty() {
+            self.events.send(SourceEvent::Detached(detached));
+        }
+        result.context("empty the connections that the program does not hold")?;
+        writer.send(&Record::Final(FinalState {
+            processes,
+            connections,
+            features,
+            clocks: clocks.take_sample(),
+        }))?;
+        let (total_time, byte_count) = (start.elapsed(), writer.take_byte_count());
+        tracing::debug!(
+            ?stop_time,
+            ?threads_time,
+            ?scan_time,
+            ?memory_time,
+            ?total_time,
+            byte_count,
+            "froze the program"
+        );
+        Ok(tree)
+    }
+
+    /// Ends the write tracking, and leaves the address spaces as they were before the move.
+    fn remove_control_areas(&mut self) -> Result<()> {
+        self.tracked = TrackedTree::default();
+        if self.last_stop.is_none() || self.has_failed_stop {
+            return Ok(());
+        }
+        for stopped in self.stop_program()?.list_live() {
+            let tracee = Tracee::open(stopped.process.clone())?;
+            if tracee.has_control_area() {
+                tracee.unmap_control_area(&mut self.tracer)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Sends the registrations, and returns each process's `FD_CLOEXEC` flags.
+fn read_flags(
+    tracer: &mut Tracer,
+    tracked: &TrackedTree,
+    writer: &RecordWriter,
+    tree: &StoppedTree,
+) -> Result<BTreeMap<i32, Vec<bool>>> {
+    tracked.send_registrations(tracer, writer)?;
+    let read_process = |stopped| {
+        read_close_on_exec_flags(tracer, tracked.get_tracee(stopped)?, stopped)
+            .map(|flags| (stopped.process.pid, flags))
+    };
+    tree.list_live().map(read_process).collect()
+}
+
+fn list_fd_limits(tree: &StoppedTree) -> Result<Vec<(i32, i32)>> {
+    tree.list_live().map(|stopped| Ok((stopped.process.pid, get_fd_limit(stopped)?))).collect()
+}

@@ -1,0 +1,130 @@
+//! The allowlist of socket options. The seccomp filter reports every other `setsockopt`.
+
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, Result};
+use libc::*;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::seccomp::monitor::UsedFeatures;
+use crate::engine::sys::descriptor::{get_option, read_option, set_option};
+
+/// A level and a name.
+pub type OptionName = (c_int, c_int);
+
+const SO_BUF_LOCK: c_int = 72;
+const IP_LOCAL_PORT_RANGE: c_int = 51;
+pub const IPV6_ONLY: OptionName = (SOL_IPV6, IPV6_V6ONLY);
+
+/// Programs set these for each connection or request. The filter lets them pass, and a scan always
+/// reads them.
+#[rustfmt::skip]
+pub const FREQUENT_OPTIONS: &[OptionName] = &[
+    (SOL_TCP, TCP_NODELAY), (SOL_TCP, TCP_CORK), (SOL_SOCKET, SO_KEEPALIVE),
+    (SOL_TCP, TCP_KEEPIDLE), (SOL_TCP, TCP_KEEPINTVL), (SOL_TCP, TCP_KEEPCNT),
+    (SOL_SOCKET, SO_LINGER),
+];
+
+/// The filter reports these, and a scan reads only those that the program has used.
+#[rustfmt::skip]
+pub const OCCASIONAL_OPTIONS: &[OptionName] = &[
+    (SOL_SOCKET, SO_REUSEADDR), (SOL_SOCKET, SO_REUSEPORT), (SOL_SOCKET, SO_SNDBUF),
+    (SOL_SOCKET, SO_RCVBUF), (SOL_SOCKET, SO_RCVLOWAT), (SOL_SOCKET, SO_RCVTIMEO),
+    (SOL_SOCKET, SO_SNDTIMEO), (SOL_SOCKET, SO_BROADCAST), (SOL_SOCKET, SO_OOBINLINE),
+    (SOL_SOCKET, SO_PRIORITY), (SOL_SOCKET, SO_DONTROUTE), (SOL_SOCKET, SO_PASSCRED),
+    (SOL_SOCKET, SO_TIMESTAMP), (SOL_SOCKET, SO_TIMESTAMPNS), (SOL_SOCKET, SO_NO_CHECK),
+    (SOL_SOCKET, SO_MAX_PACING_RATE),
+    (SOL_TCP, TCP_USER_TIMEOUT), (SOL_TCP, TCP_DEFER_ACCEPT), (SOL_TCP, TCP_FASTOPEN),
+    (SOL_TCP, TCP_NOTSENT_LOWAT), (SOL_TCP, TCP_CONGESTION), (SOL_TCP, TCP_SYNCNT),
+    (SOL_TCP, TCP_LINGER2), (SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS), (SOL_TCP, TCP_INQ),
+    (SOL_UDP, UDP_SEGMENT), (SOL_UDP, UDP_GRO),
+    (SOL_IP, IP_TOS), (SOL_IP, IP_TTL), (SOL_IP, IP_PKTINFO), (SOL_IP, IP_RECVERR),
+    (SOL_IP, IP_RECVTOS), (SOL_IP, IP_RECVTTL), (SOL_IP, IP_RECVORIGDSTADDR),
+    (SOL_IP, IP_MTU_DISCOVER), (SOL_IP, IP_FREEBIND), (SOL_IP, IP_BIND_ADDRESS_NO_PORT),
+    (SOL_IP, self::IP_LOCAL_PORT_RANGE), (SOL_IP, IP_MULTICAST_TTL), (SOL_IP, IP_MULTICAST_LOOP),
+    (SOL_IP, IP_MULTICAST_ALL),
+    IPV6_ONLY, (SOL_IPV6, IPV6_TCLASS), (SOL_IPV6, IPV6_UNICAST_HOPS), (SOL_IPV6, IPV6_RECVPKTINFO),
+    (SOL_IPV6, IPV6_RECVERR), (SOL_IPV6, IPV6_RECVTCLASS), (SOL_IPV6, IPV6_RECVHOPLIMIT),
+    (SOL_IPV6, IPV6_RECVORIGDSTADDR), (SOL_IPV6, IPV6_MTU_DISCOVER), (SOL_IPV6, IPV6_DONTFRAG),
+    (SOL_IPV6, IPV6_FREEBIND), (SOL_IPV6, IPV6_MULTICAST_HOPS), (SOL_IPV6, IPV6_MULTICAST_LOOP),
+    (SOL_IPV6, IPV6_MULTICAST_ALL),
+];
+
+/// The kernel overrides the first at any time. The others need capabilities that no program holds.
+#[rustfmt::skip]
+pub const STATELESS_OPTIONS: &[OptionName] = &[
+    (SOL_TCP, TCP_QUICKACK), (SOL_SOCKET, SO_SNDBUFFORCE), (SOL_SOCKET, SO_RCVBUFFORCE),
+    (SOL_SOCKET, SO_MARK), (SOL_IP, IP_TRANSPARENT), (SOL_IPV6, IPV6_TRANSPARENT),
+];
+
+/// Programs probe these optimizations, and work without them.
+#[rustfmt::skip]
+pub const DENIED_OPTIONS: &[OptionName] = &[
+    (SOL_TCP, TCP_ULP), (SOL_SOCKET, SO_ZEROCOPY), (SOL_TCP, TCP_FASTOPEN_CONNECT),
+];
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct OptionValue {
+    pub name: OptionName,
+    length: u8,
+    bytes: [u8; 16],
+}
+
+impl OptionValue {
+    /// Returns `None` if the socket's protocol lacks the option.
+    fn read(socket: &OwnedFd, name: OptionName) -> Option<Self> {
+        let mut bytes = [0; 16];
+        let length = read_option(socket, name.0, name.1, &mut bytes).ok()? as u8;
+        Some(Self { name, length, bytes })
+    }
+
+    pub fn apply(&self, socket: &OwnedFd) -> Result<()> {
+        let (level, name) = self.name;
+        let result = match get_buffer_lock(self.name) {
+            // The kernel doubles a buffer's size.
+            Some(_) => {
+                set_option(socket, level, name, &(u128::from_ne_bytes(self.bytes) as i32 / 2))
+            }
+            None if Self::read(socket, self.name) == Some(*self) => Ok(()),
+            None => set_option(
+                socket,
+                level,
+                name,
+                self.bytes.get(..self.length.into()).unwrap_or_default(),
+            ),
+        };
+        result.with_context(|| format!("restore the socket option {name} of level {level}"))
+    }
+}
+
+/// Returns the bit of `SO_BUF_LOCK` which says that the program has set a buffer's size.
+fn get_buffer_lock(name: OptionName) -> Option<i32> {
+    match name {
+        (SOL_SOCKET, SO_SNDBUF) => Some(1),
+        (SOL_SOCKET, SO_RCVBUF) => Some(2),
+        _ => None,
+    }
+}
+
+pub fn read_options(socket: &OwnedFd, features: &UsedFeatures) -> Vec<OptionValue> {
+    // Setting a size ends the kernel's tuning, so an automatic size is not carried.
+    let is_automatic = |name| {
+        get_buffer_lock(name).is_some_and(|bit| {
+            get_option(socket, SOL_SOCKET, SO_BUF_LOCK).is_ok_and(|locks: i32| locks & bit == 0)
+        })
+    };
+    let mut values = Vec::with_capacity(FREQUENT_OPTIONS.len() + features.socket_options.len());
+    let names = FREQUENT_OPTIONS
+        .iter()
+        .chain(&features.socket_options)
+        .filter(|name| !is_automatic(**name));
+    values.extend(names.filter_map(|name| OptionValue::read(socket, *name)));
+    values
+}
+
+pub fn apply_options<'a>(
+    socket: &OwnedFd,
+    values: impl IntoIterator<Item = &'a OptionValue>,
+) -> Result<()> {
+    values.into_iter().try_for_each(|value| value.apply(socket))
+}

@@ -1,0 +1,426 @@
+//! Applies table updates to the descriptors of the skeleton.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+
+use anyhow::{Context, Result, ensure};
+use rustix::event::{EventfdFlags, epoll};
+use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, inotify};
+use rustix::net::{self, Shutdown};
+use syscalls::Sysno;
+
+use super::epoll::{Entry, EntryKey, read_entries};
+use super::options::apply_options;
+use super::pipes::PipeBuilder;
+use super::table::{Table, TableUpdate};
+use super::tcp::{create_connected, create_unconnected, reset_connection};
+use super::tcp_queues::{ConnectionState, duplicate_relay_socket, write_available};
+use super::{Description, DescriptionId, Object, Slot, SlotKey, TcpPeer, reopen_descriptor, unix};
+use crate::engine::batch::{Batch, words};
+use crate::engine::files::FileResolver;
+use crate::engine::process::open_pidfd;
+use crate::engine::program::ProgramState;
+use crate::engine::skeleton::Skeleton;
+use crate::engine::sys::descriptor::{create_signalfd, set_signal_owner};
+use crate::engine::transfer_socket::MAX_DESCRIPTORS_PER_MESSAGE;
+use crate::events::EventSender;
+use crate::{ClockOffsets, ConnectionKey, ConnectionQueues, TargetEvent};
+
+/// The size of a `struct epoll_event`.
+const EPOLL_EVENT_BYTES: usize = 12;
+
+pub struct RestoreContext<'a> {
+    pub program: &'a ProgramState,
+    pub files: &'a FileResolver,
+    pub events: &'a EventSender<TargetEvent>,
+    pub clocks: ClockOffsets,
+}
+
+#[derive(Default)]
+pub struct DescriptorRestorer {
+    table: Table,
+    /// The descriptors of each description. The engine keeps none of its own, to spare its limit.
+    holders: BTreeSet<(DescriptionId, SlotKey)>,
+    /// The relay's ends, which the caller owns.
+    relay_sockets: BTreeMap<DescriptionId, (ConnectionKey, RawFd)>,
+    /// The ends that the source had closed, until their last bytes are written.
+    closed_peers: BTreeMap<DescriptionId, OwnedFd>,
+}
+
+/// The objects of one update whose parts belong to several descriptions.
+#[derive(Default)]
+struct PendingObjects {
+    pipes: PipeBuilder,
+    created: BTreeMap<DescriptionId, OwnedFd>,
+    relay_sockets: Vec<(ConnectionKey, OwnedFd)>,
+}
+
+impl DescriptorRestorer {
+    pub fn apply_update(
+        &mut self,
+        skeleton: &mut Skeleton,
+        context: &RestoreContext,
+        update: TableUpdate,
+    ) -> Result<()> {
+        self.remove_descriptors(skeleton, context, &update)?;
+        let mut new_ids = Vec::new();
+        for (id, description) in update.descriptions {
+            if self.table.descriptions.contains_key(&id) {
+                configure_object(skeleton, &self.duplicate(skeleton, id)?, &description)?;
+            } else {
+                new_ids.push(id);
+            }
+            self.table.descriptions.insert(id, description);
+        }
+        let mut pending = self.create_first_objects(skeleton, context, &new_ids)?;
+        for slots in update.slots.chunk_by(|left, right| left.0.0 == right.0.0) {
+            self.install_slots(skeleton, context, &mut pending, slots)?;
+        }
+        for id in &new_ids {
+            if let Object::Udp(socket) = &self.table.descriptions[id].object {
+                socket.refill_queue(&context.program.options.create_socket)?;
+            }
+        }
+        self.add_epoll_entries(skeleton, &update.entries)
+    }
+
+    fn duplicate(&self, skeleton: &Skeleton, id: DescriptionId) -> Result<OwnedFd> {
+        let (pid, fd) =
+            self.find_holder(id).with_context(|| format!("no descriptor refers to {id:?}"))?;
+        skeleton.get_process(pid)?.duplicate_descriptor(fd)
+    }
+
+    fn find_holder(&self, id: DescriptionId) -> Option<SlotKey> {
+        self.holders
+            .range((id, (0, 0))..)
+            .next()
+            .filter(|holder| holder.0 == id)
+            .map(|holder| holder.1)
+    }
+
+    fn remove_descriptors(
+        &mut self,
+        skeleton: &mut Skeleton,
+        context: &RestoreContext,
+        update: &TableUpdate,
+    ) -> Result<()> {
+        let mut batches = skeleton.start_batches();
+        for key in &update.removed_entries {
+            let entry =
+                self.table.epoll_entries.remove(key).context("an epoll entry is undefined")?;
+            entry.push_delete(batches.get(entry.owner.0)?, key.1);
+        }
+        let mut disconnected = Vec::new();
+        for id in &update.removed_descriptions {
+            let description =
+                self.table.descriptions.remove(id).context("a description is undefined")?;
+            if matches!(description.object, Object::TcpConnection { .. }) {
+                // A reset frees the addresses at once, for a new connection that has the same.
+                reset_connection(&self.duplicate(skeleton, *id)?)?;
+            }
+            self.closed_peers.remove(id);
+            disconnected.extend(self.relay_sockets.remove(id).map(|socket| socket.0));
+        }
+        if !disconnected.is_empty() {
+            context.events.send(TargetEvent::Disconnected(disconnected));
+        }
+        for key in &update.removed_slots {
+            let slot = self.table.slots.remove(key).context("a descriptor is undefined")?;
+            self.holders.remove(&(slot.id, *key));
+            batches.get(key.0)?.push(Sysno::close, words![key.1]);
+        }
+        for &(pid, fd_limit) in &update.fd_limits {
+            // The transfer socket takes the highest number that the source's table has room for.
+            let used = self
+                .table
+                .slots
+                .range((pid, 0)..=(pid, RawFd::MAX))
+                .map(|(key, _)| key)
+                .next_back();
+            let added = update.slots.iter().map(|(key, _)| key).rfind(|key| key.0 == pid);
+            let first_free_fd = used.max(added).map_or(0, |key| key.1 + 1);
+            let fd = first_free_fd.max(fd_limit.min(skeleton.get_max_fd_count()) - 1);
+            let transfer = &mut skeleton.get_mut(pid)?.transfer;
+            if transfer.get_fd() < fd {
+                transfer.push_move(batches.get(pid)?, fd);
+            }
+        }
+        skeleton.run_batches(batches)
+    }
+
+    /// Creates listeners, whose `bind` would conflict with their connections, and Unix sockets.
+    fn create_first_objects(
+        &self,
+        skeleton: &mut Skeleton,
+        context: &RestoreContext,
+        ids: &[DescriptionId],
+    ) -> Result<PendingObjects> {
+        let (mut pending, mut unix_sockets) = (PendingObjects::default(), BTreeMap::new());
+        for (id, description) in ids.iter().map(|id| (*id, &self.table.descriptions[id])) {
+            match &description.object {
+                Object::TcpSocket { address, backlog } => {
+                    let create_socket = &context.program.options.create_socket;
+                    pending.created.insert(
+                        id,
+                        create_unconnected(
+                            create_socket,
+                            *address,
+                            *backlog,
+                            &description.socket_options,
+                        )?,
+                    );
+                }
+                Object::Unix(socket) => drop(unix_sockets.insert(id, (socket, description))),
+                _ => {}
+            }
+        }
+        let (tracer, root) = skeleton.split_mut(context.program.get_launch()?.root.pid)?;
+        pending.created.extend(unix::create_sockets(tracer, &root.tracee, &unix_sockets)?);
+        Ok(pending)
+    }
+
+    /// `slots` belong to one process, and are sorted.
+    fn install_slots(
+        &mut self,
+        skeleton: &mut Skeleton,
+        context: &RestoreContext,
+        pending: &mut PendingObjects,
+        slots: &[(SlotKey, Slot)],
+    ) -> Result<()> {
+        for group in slots.chunks(MAX_DESCRIPTORS_PER_MESSAGE) {
+            let (mut objects, mut fds, mut indexes) =
+                (Vec::<OwnedFd>::new(), Vec::new(), BTreeMap::new());
+            for (key, slot) in group
+                .iter()
+                .filter(|(key, _)| !self.table.slots.contains_key(key))
+                .collect::<Vec<_>>()
+            {
+                let index = *indexes.entry(slot.id).or_insert(objects.len());
+                objects.push(match objects.get(index) {
+                    Some(object) => object.try_clone()?,
+                    None if self.find_holder(slot.id).is_some() => {
+                        self.duplicate(skeleton, slot.id)?
+                    }
+                    None => self.create_object(skeleton, context, pending, slot.id).with_context(
+                        || format!("restore descriptor {} of process {}", key.1, key.0),
+                    )?,
+                });
+                fds.push(key.1);
+            }
+            let (tracer, process) = skeleton.split_mut(group[0].0.0)?;
+            let received_fds = match objects.is_empty() {
+                true => Vec::new(),
+                false => process.transfer.pass_descriptors(tracer, &process.tracee, objects)?,
+            };
+            let mut batch = Batch::new(process.tracee.process.host_pid);
+            // No received number exceeds its destination, so the descending order overwrites none.
+            for (received_fd, fd) in
+                received_fds.into_iter().zip(fds).rev().filter(|pair| pair.0 != pair.1)
+            {
+                batch.push(Sysno::dup2, words![received_fd, fd]);
+                batch.push(Sysno::close, words![received_fd]);
+            }
+            for (key, slot) in group {
+                batch.push(Sysno::fcntl, words![key.1, libc::F_SETFD, slot.is_close_on_exec]);
+                self.holders.insert((slot.id, *key));
+                self.table.slots.insert(*key, *slot);
+            }
+            batch.run(tracer, &process.tracee)?;
+            if !pending.relay_sockets.is_empty() {
+                context
+                    .events
+                    .send(TargetEvent::Connected(std::mem::take(&mut pending.relay_sockets)));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_object(
+        &mut self,
+        skeleton: &Skeleton,
+        context: &RestoreContext,
+        pending: &mut PendingObjects,
+        id: DescriptionId,
+    ) -> Result<OwnedFd> {
+        let description = self.table.descriptions.get(&id).context("a description is undefined")?;
+        let (create_socket, flags) = (
+            &context.program.options.create_socket,
+            OFlags::from_bits_retain(description.status_flags),
+        );
+        let object = match &description.object {
+            Object::StandardStream { index, is_reopened } => {
+                let stream = context
+                    .program
+                    .get_launch()?
+                    .standard_streams
+                    .get(usize::from(*index))
+                    .context("invalid stream")?;
+                if *is_reopened {
+                    reopen_descriptor(stream, flags | OFlags::APPEND)?
+                } else {
+                    stream.try_clone()?
+                }
+            }
+            Object::File { id, offset } => {
+                let file = context.files.open_file(*id, flags)?;
+                if *offset != 0 {
+                    rustix::fs::seek(&file, SeekFrom::Start(*offset))?;
+                }
+                file
+            }
+            Object::Epoll => epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            Object::Inotify => inotify::init(inotify::CreateFlags::CLOEXEC)?,
+            Object::EventFd { count, is_semaphore } => {
+                let mode =
+                    if *is_semaphore { EventfdFlags::SEMAPHORE } else { EventfdFlags::empty() };
+                let event = rustix::event::eventfd(0, mode | EventfdFlags::CLOEXEC)?;
+                rustix::io::write(&event, &count.to_ne_bytes())?;
+                event
+            }
+            Object::SignalFd { mask } => create_signalfd(*mask)?,
+            Object::TimerFd(timer) => timer.create(context.clocks)?,
+            Object::PidFd { pid } => open_pidfd(skeleton.get_host_id(*pid)?)?,
+            Object::Pipe(end) => pending.pipes.create_end(end, flags)?,
+            Object::Udp(socket) => socket.create(create_socket, &description.socket_options)?,
+            Object::TcpSocket { .. } | Object::Unix(_) => {
+                pending.created.remove(&id).context("a socket is missing")?
+            }
+            Object::TcpConnection { local, remote, peer } => {
+                let key = ConnectionKey::new(*local, *remote);
+                let create_peer = || create_connected(create_socket, key.relay, key.program, true);
+                match peer {
+                    TcpPeer::Program(_) => {}
+                    TcpPeer::Closed => drop(self.closed_peers.insert(id, create_peer()?)),
+                    TcpPeer::Relay => {
+                        let socket = create_peer()?;
+                        fcntl_setfl(&socket, OFlags::NONBLOCK)?;
+                        self.relay_sockets.insert(id, (key, socket.as_raw_fd()));
+                        pending.relay_sockets.push((key, socket));
+                    }
+                }
+                create_connected(create_socket, *local, *remote, false)?
+            }
+        };
+        configure_object(skeleton, &object, description)?;
+        Ok(object)
+    }
+
+    fn add_epoll_entries(
+        &mut self,
+        skeleton: &mut Skeleton,
+        entries: &[(EntryKey, Entry)],
+    ) -> Result<()> {
+        self.table.epoll_entries.extend(entries.iter().copied());
+        let mut batches = skeleton.start_batches();
+        for ((_, fd), entry) in entries {
+            entry.push_add(batches.get(entry.owner.0)?, *fd);
+        }
+        skeleton.run_batches(batches)?;
+        let disarmed = entries.iter().filter(|(_, entry)| entry.is_disarmed());
+        let instances: BTreeMap<DescriptionId, SlotKey> =
+            disarmed.map(|(key, entry)| (key.0, entry.owner)).collect();
+        instances.into_iter().try_for_each(|(id, owner)| self.disarm_entries(skeleton, id, owner))
+    }
+
+    /// Lets the instance's disarmed entries fire. That also consumes the others' events, so those
+    /// are added again.
+    fn disarm_entries(
+        &self,
+        skeleton: &mut Skeleton,
+        id: DescriptionId,
+        (pid, epoll_fd): SlotKey,
+    ) -> Result<()> {
+        let entries = self.table.epoll_entries.range((id, 0)..=(id, RawFd::MAX));
+        let mut batches = skeleton.start_batches();
+        let (batch, count) = (batches.get(pid)?, entries.clone().count());
+        let buffer = batch.store(&vec![0u8; count * EPOLL_EVENT_BYTES][..]);
+        batch.push(Sysno::epoll_wait, words![epoll_fd, buffer, count, 0]);
+        skeleton.run_batches(batches)?;
+
+        let actual: BTreeMap<RawFd, u32> = read_entries(skeleton.get_process(pid)?, epoll_fd)?
+            .iter()
+            .map(|entry| (entry.fd, entry.events))
+            .collect();
+        let mut batches = skeleton.start_batches();
+        for ((_, fd), entry) in entries {
+            let batch = batches.get(entry.owner.0)?;
+            if !entry.is_disarmed() {
+                entry.push_delete(batch, *fd);
+                entry.push_add(batch, *fd);
+            } else if actual.get(fd) != Some(&entry.events) {
+                entry.push_disable(batch, *fd);
+            }
+        }
+        skeleton.run_batches(batches)
+    }
+
+    /// Refills the queues of connections, and returns what the relay has to keep.
+    pub fn restore_connections(
+        &mut self,
+        skeleton: &Skeleton,
+        mut states: Vec<ConnectionState>,
+    ) -> Result<Vec<ConnectionQueues>> {
+        for state in states.iter_mut().filter(|state| !state.input.is_empty()) {
+            write_available(&self.duplicate_peer(skeleton, state.id)?, &mut state.input)?;
+            let is_relayed = self.relay_sockets.contains_key(&state.id);
+            ensure!(
+                is_relayed || state.input.is_empty(),
+                "the unread input of a connection does not fit its buffers"
+            );
+        }
+        let mut queues = Vec::new();
+        for mut state in states {
+            if state.has_shutdown() {
+                state.restore_shutdown(&self.duplicate(skeleton, state.id)?)?;
+            }
+            if let Some(peer) = self.closed_peers.remove(&state.id).filter(|_| state.has_error) {
+                reset_connection(&peer)?;
+            }
+            if state.input.is_empty() && std::mem::take(&mut state.is_input_finished) {
+                net::shutdown(self.duplicate_peer(skeleton, state.id)?, Shutdown::Write)?;
+            }
+            let ConnectionState { id, input, output, is_input_finished, .. } = state;
+            if let Some(&(key, _)) =
+                self.relay_sockets.get(&id).filter(|_| !input.is_empty() || !output.is_empty())
+            {
+                queues.push(ConnectionQueues { key, input, is_input_finished, output });
+            }
+        }
+        Ok(queues)
+    }
+
+    fn duplicate_peer(&self, skeleton: &Skeleton, id: DescriptionId) -> Result<OwnedFd> {
+        match (
+            self.table.descriptions.get(&id).map(|description| &description.object),
+            self.relay_sockets.get(&id),
+        ) {
+            (_, Some((key, fd))) => duplicate_relay_socket(*fd, *key),
+            (Some(Object::TcpConnection { peer: TcpPeer::Program(peer_id), .. }), _) => {
+                self.duplicate(skeleton, *peer_id)
+            }
+            _ => {
+                Ok(self.closed_peers.get(&id).context("a connection is undefined")?.try_clone()?)
+            }
+        }
+    }
+}
+
+fn configure_object(
+    skeleton: &Skeleton,
+    object: &OwnedFd,
+    description: &Description,
+) -> Result<()> {
+    let mut flags = OFlags::from_bits_retain(description.status_flags);
+    if matches!(description.object, Object::StandardStream { .. }) {
+        // The other flags are those of the target's log.
+        flags = (fcntl_getfl(object)? - OFlags::NONBLOCK) | (flags & OFlags::NONBLOCK);
+    }
+    if let Some(owner) = description.signal_owner {
+        let host_id = if owner.id == 0 { 0 } else { skeleton.get_host_id(owner.id)? };
+        set_signal_owner(object, [owner.kind, host_id], owner.signal)?;
+    }
+    if !flags.contains(OFlags::PATH) {
+        fcntl_setfl(object, flags)?;
+    }
+    apply_options(object, &description.socket_options)
+}

@@ -1,0 +1,287 @@
+//! Reads the descriptors of a stopped program.
+
+use std::fs::{File, Metadata};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::fs::OFlags;
+use syscalls::Sysno;
+
+use super::epoll::{self, RawEntry};
+use super::options::{IPV6_ONLY, read_options};
+use super::support::{Kind, StandardStreams, classify_descriptor};
+use super::tcp::{TcpInfo, scan_tcp_socket};
+use super::tcp_queues::ConnectionState;
+use super::unix::UnixDiagnostics;
+use super::{Description, Object, SignalOwner, pipes, timerfd, udp, unix};
+use crate::engine::batch::{Batch, Tracee, words};
+use crate::engine::files::FileCatalog;
+use crate::engine::parallel::map_in_parallel;
+use crate::engine::process::{Fields, Process};
+use crate::engine::program::{Launch, ProgramState};
+use crate::engine::refusals::RefusalList;
+use crate::engine::seccomp::monitor::UsedFeatures;
+use crate::engine::stop::{StoppedProcess, StoppedTree};
+use crate::engine::sys::descriptor::{get_option, get_signal_owner, is_same_description};
+use crate::engine::tracer::Tracer;
+use crate::{Cause, ClockOffsets, ConnectionKey};
+
+/// The number of descriptors that a worker takes at a time.
+const SCAN_STEP: RawFd = 128;
+
+pub type RelayedSockets = FxHashMap<ConnectionKey, RawFd>;
+
+pub struct Scanner<'a> {
+    pub program: &'a ProgramState,
+    pub files: &'a FileCatalog<'a>,
+    pub features: &'a UsedFeatures,
+    pub refusals: &'a RefusalList,
+    pub clocks: ClockOffsets,
+    /// `None` before the pause. Such a scan reads only what the target can build ahead.
+    pub relayed: Option<&'a RelayedSockets>,
+}
+
+pub struct ScannedDescriptor<'a> {
+    pub process: &'a Process,
+    pub fd: RawFd,
+    pub device: u64,
+    pub inode: u64,
+    /// `None` for a socket that another descriptor describes.
+    pub description: Option<Description>,
+    pub details: Details,
+}
+
+/// What a scan finds besides the description.
+#[derive(Default)]
+pub enum Details {
+    #[default]
+    None,
+    Epoll(Vec<RawEntry>),
+    Listener {
+        accept_queue_length: u32,
+    },
+    /// `None` for an open connection with empty queues.
+    Relayed(Option<Box<ConnectionState>>),
+    /// A connection that is not the relay's, with its TCP state.
+    Unmatched(u8),
+}
+
+/// What the workers of one scan share.
+struct SharedState<'a> {
+    launch: &'a Launch,
+    streams: StandardStreams,
+    claimed_sockets: Mutex<FxHashSet<u64>>,
+    unix_diagnostics: UnixDiagnostics,
+}
+
+/// Returns an upper bound of the open descriptors.
+pub fn get_fd_limit(stopped: &StoppedProcess) -> Result<RawFd> {
+    stopped.status.parse("FDSize")
+}
+
+/// Returns `FD_CLOEXEC` for each descriptor, which only the process itself can query cheaply.
+pub fn read_close_on_exec_flags(
+    tracer: &mut Tracer,
+    tracee: &Tracee,
+    stopped: &StoppedProcess,
+) -> Result<Vec<bool>> {
+    let mut batch = Batch::new(tracee.process.host_pid);
+    let calls: Vec<_> = (0..get_fd_limit(stopped)?)
+        .map(|fd| batch.push_fallible(Sysno::fcntl, words![fd, libc::F_GETFD]))
+        .collect();
+    let results = batch.run(tracer, tracee)?;
+    Ok(calls.into_iter().map(|call| results.get(call) == i64::from(libc::FD_CLOEXEC)).collect())
+}
+
+impl Scanner<'_> {
+    /// The result omits the descriptors that refuse.
+    pub fn scan_tree<'t>(&self, tree: &'t StoppedTree) -> Result<Vec<ScannedDescriptor<'t>>> {
+        let launch = self.program.get_launch()?;
+        let shared = SharedState {
+            launch,
+            streams: StandardStreams::new(launch),
+            claimed_sockets: Mutex::default(),
+            unix_diagnostics: UnixDiagnostics::default(),
+        };
+        let mut steps: Vec<(&Process, Range<RawFd>)> = Vec::new();
+        for stopped in tree.list_live() {
+            let limit = get_fd_limit(stopped)?;
+            let starts = (0..limit).step_by(SCAN_STEP as usize);
+            steps.extend(
+                starts.map(|start| (&*stopped.process, start..limit.min(start + SCAN_STEP))),
+            );
+        }
+        let parts = map_in_parallel(&steps, |(process, fds)| -> Result<_> {
+            let mut part = Vec::with_capacity(fds.len());
+            for fd in fds.clone() {
+                let Some(duplicate) = process.find_descriptor(fd)? else { continue };
+                let result = self.scan_descriptor(&shared, process, fd, duplicate.into());
+                let result =
+                    result.with_context(|| format!("descriptor {fd} of process {}", process.pid));
+                part.extend(self.refusals.filter_result(process, result)?.flatten());
+            }
+            Ok(part)
+        });
+        let mut descriptors = Vec::with_capacity(steps.len() * SCAN_STEP as usize);
+        for part in parts {
+            descriptors.extend(part?);
+        }
+        Ok(descriptors)
+    }
+
+    fn scan_descriptor<'t>(
+        &self,
+        shared: &SharedState,
+        process: &'t Process,
+        fd: RawFd,
+        file: File,
+    ) -> Result<Option<ScannedDescriptor<'t>>> {
+        let metadata = file.metadata()?;
+        let (file, device, inode) = (OwnedFd::from(file), metadata.dev(), metadata.ino());
+        let mut scanned = ScannedDescriptor {
+            process,
+            fd,
+            device,
+            inode,
+            description: None,
+            details: Details::None,
+        };
+        let stream = find_standard_stream(shared, &file, &metadata)?;
+        let is_socket = stream.is_none() && metadata.file_type().is_socket();
+        if is_socket && !shared.claimed_sockets.lock().insert(inode) {
+            return Ok(Some(scanned));
+        }
+        let status_flags = rustix::fs::fcntl_getfl(&file)?;
+        // Only TCP answers, and most descriptors are TCP sockets, so this skips the classification.
+        let tcp_info = if is_socket { TcpInfo::read(&file).ok() } else { None };
+        let object = match (stream, tcp_info) {
+            (Some(object), _) => object,
+            (_, Some(info))
+                if get_option::<i32>(&file, libc::SOL_SOCKET, libc::SO_PROTOCOL)?
+                    == libc::IPPROTO_TCP =>
+            {
+                let object;
+                (object, scanned.details) = scan_tcp_socket(&file, inode, info, self.relayed)?;
+                object
+            }
+            _ => match classify_descriptor(process, fd, &metadata)? {
+                Kind::Epoll => {
+                    scanned.details = Details::Epoll(epoll::read_entries(process, fd)?);
+                    Object::Epoll
+                }
+                // Hashing the file now keeps that out of the pause.
+                kind @ Kind::Path(_) => {
+                    self.scan_object(shared, &scanned, &file, kind, status_flags)?
+                }
+                _ if self.relayed.is_none() => return Ok(None),
+                kind => self.scan_object(shared, &scanned, &file, kind, status_flags)?,
+            },
+        };
+        let mut socket_options =
+            if is_socket { read_options(&file, self.features) } else { Vec::new() };
+        if matches!(object, Object::TcpConnection { .. }) {
+            // It is fixed once the socket has a port, and means nothing to a connection.
+            socket_options.retain(|value| value.name != IPV6_ONLY);
+        }
+        let signal_owner = if self.features.has_signal_owners {
+            read_signal_owner(&file, status_flags)?
+        } else {
+            None
+        };
+        scanned.description = Some(Description {
+            object,
+            status_flags: status_flags.bits(),
+            socket_options,
+            signal_owner,
+        });
+        Ok(Some(scanned))
+    }
+
+    fn scan_object(
+        &self,
+        shared: &SharedState,
+        scanned: &ScannedDescriptor,
+        file: &OwnedFd,
+        kind: Kind,
+        flags: OFlags,
+    ) -> Result<Object> {
+        let ScannedDescriptor { process, fd, inode, .. } = *scanned;
+        let read_information = || process.read_fields(&format!("fdinfo/{fd}"));
+        Ok(match kind {
+            Kind::Epoll => Object::Epoll,
+            Kind::Inotify => Object::Inotify,
+            Kind::EventFd => {
+                let information = read_information()?;
+                let count = information.parse_radix("eventfd-count", 16)?;
+                Object::EventFd {
+                    count,
+                    is_semaphore: information.get("eventfd-semaphore")? == "1",
+                }
+            }
+            Kind::SignalFd => {
+                Object::SignalFd { mask: read_information()?.parse_radix("sigmask", 16)? }
+            }
+            Kind::TimerFd => {
+                Object::TimerFd(timerfd::scan_timer(file, read_information, self.clocks)?)
+            }
+            Kind::PidFd => match read_information()?.get_innermost_id("NSpid")? {
+                pid @ 2.. => Object::PidFd { pid },
+                _ => bail!(Cause::Descriptor(
+                    "a pidfd of a process that has been reaped, or of init".into()
+                )),
+            },
+            Kind::Pipe => Object::Pipe(pipes::scan_pipe(file, inode, flags)?),
+            Kind::Path(path) => {
+                let id = self.files.add_open_file(&path, &process.get_path(&format!("fd/{fd}")))?;
+                Object::File { id, offset: rustix::fs::tell(file).unwrap_or(0) }
+            }
+            Kind::Socket
+                if get_option::<i32>(file, libc::SOL_SOCKET, libc::SO_DOMAIN)? == libc::AF_UNIX =>
+            {
+                Object::Unix(unix::scan_socket(
+                    scanned,
+                    file,
+                    &shared.unix_diagnostics,
+                    &self.program.options,
+                )?)
+            }
+            Kind::Socket => Object::Udp(udp::scan_socket(file)?),
+        })
+    }
+}
+
+fn find_standard_stream(
+    shared: &SharedState,
+    file: &OwnedFd,
+    metadata: &Metadata,
+) -> Result<Option<Object>> {
+    let mut object = None;
+    for index in shared.streams.list_indexes(metadata) {
+        let own_pid = std::process::id() as i32;
+        let original_fd = shared.launch.standard_streams[index].as_raw_fd();
+        let is_reopened =
+            !is_same_description((own_pid, original_fd), (own_pid, file.as_raw_fd()))?;
+        object = Some(Object::StandardStream { index: index as u8, is_reopened });
+        if !is_reopened {
+            break;
+        }
+    }
+    Ok(object)
+}
+
+fn read_signal_owner(file: &OwnedFd, flags: OFlags) -> Result<Option<SignalOwner>> {
+    if flags.contains(OFlags::PATH) {
+        return Ok(None);
+    }
+    let ([kind, host_id], signal) = get_signal_owner(file)?;
+    let id = match host_id {
+        0 if signal == 0 => return Ok(None),
+        0 => 0,
+        _ => Fields::read(format!("/proc/{host_id}/status"))?.get_innermost_id("NSpid")?,
+    };
+    Ok(Some(SignalOwner { kind, id, signal }))
+}

@@ -1,0 +1,123 @@
+//! The allowlist of descriptor kinds. It reads only `/proc`, so the process may be running.
+
+use std::fs::Metadata;
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use rustix::fs::{OFlags, major, minor};
+
+use crate::Cause;
+use crate::engine::files::check_path_exists;
+use crate::engine::process::{Fields, Process};
+use crate::engine::program::Launch;
+
+/// The minor numbers of `null`, `zero`, `full`, `random` and `urandom`, which have no state.
+const MEMORY_DEVICES: [u32; 5] = [3, 5, 7, 8, 9];
+
+pub enum Kind {
+    Socket,
+    Epoll,
+    EventFd,
+    SignalFd,
+    TimerFd,
+    Inotify,
+    PidFd,
+    Pipe,
+    /// A regular file, a directory or a device.
+    Path(PathBuf),
+}
+
+/// Recognizes the files of the root process's standard streams.
+pub struct StandardStreams([Option<(u64, u64)>; 3]);
+
+impl StandardStreams {
+    pub fn new(launch: &Launch) -> Self {
+        Self(launch.standard_streams.each_ref().map(|stream| {
+            let stat = rustix::fs::fstat(stream).ok()?;
+            (!is_memory_device(stat.st_mode, stat.st_rdev)).then_some((stat.st_dev, stat.st_ino))
+        }))
+    }
+
+    pub fn list_indexes(&self, metadata: &Metadata) -> impl Iterator<Item = usize> {
+        let identity = Some((metadata.dev(), metadata.ino()));
+        (0..3).filter(move |index| self.0[*index] == identity)
+    }
+}
+
+fn is_memory_device(mode: u32, device: u64) -> bool {
+    mode & libc::S_IFMT == libc::S_IFCHR
+        && major(device) == 1
+        && MEMORY_DEVICES.contains(&minor(device))
+}
+
+/// Returns a name such as `TCPv6` for the socket at `link`, without opening it.
+pub fn get_socket_protocol(link: &str) -> Option<String> {
+    let mut name = [0; 32];
+    let length = rustix::fs::getxattr(link, "system.sockprotoname", &mut name).ok()?;
+    Some(str::from_utf8(&name[..length]).ok()?.trim_end_matches('\0').to_owned())
+}
+
+/// Fails with a [`Cause`] for a descriptor that cannot move. It must not be a standard stream.
+pub fn classify_descriptor(process: &Process, fd: RawFd, metadata: &Metadata) -> Result<Kind> {
+    let name = format!("fd/{fd}");
+    if metadata.file_type().is_socket()
+        && let Some(protocol) = get_socket_protocol(&process.get_path(&name))
+    {
+        return match protocol.as_str() {
+            "TCP" | "TCPv6" | "UDP" | "UDPv6" | "UNIX" | "UNIX-STREAM" => Ok(Kind::Socket),
+            _ => bail!(Cause::Descriptor(format!("a {protocol} socket"))),
+        };
+    }
+    let path = process.read_link(&name)?;
+    let read_information = || process.read_fields(&format!("fdinfo/{fd}"));
+    let description = match path.as_os_str().as_bytes() {
+        b"anon_inode:[eventpoll]" => return Ok(Kind::Epoll),
+        b"anon_inode:[eventfd]" => return Ok(Kind::EventFd),
+        b"anon_inode:[signalfd]" => return Ok(Kind::SignalFd),
+        b"anon_inode:[timerfd]" => return Ok(Kind::TimerFd),
+        b"anon_inode:[pidfd]" => return Ok(Kind::PidFd),
+        b"anon_inode:inotify" if read_information()?.0.contains("\ninotify ") => {
+            "an inotify watch".into()
+        }
+        b"anon_inode:inotify" => return Ok(Kind::Inotify),
+        [b'/', ..] => match check_file(&path, metadata, &read_information()?)? {
+            Some(description) => description,
+            None => return Ok(Kind::Path(path)),
+        },
+        link if !link.starts_with(b"pipe:") => {
+            format!("a descriptor of the kind {}", path.display())
+        }
+        _ if get_flags(&read_information()?)?.contains(OFlags::DIRECT) => {
+            "a pipe in packet mode".into()
+        }
+        _ => return Ok(Kind::Pipe),
+    };
+    bail!(Cause::Descriptor(description))
+}
+
+fn get_flags(information: &Fields) -> Result<OFlags> {
+    Ok(OFlags::from_bits_retain(information.parse_radix("flags", 8)? as u32))
+}
+
+/// Returns the description of a file that cannot move.
+fn check_file(path: &Path, metadata: &Metadata, information: &Fields) -> Result<Option<String>> {
+    let (flags, name) = (get_flags(information)?, path.display());
+    Ok(Some(match () {
+        _ if is_memory_device(metadata.mode(), metadata.rdev()) => return Ok(None),
+        _ if let Err(description) = check_path_exists(path) => description,
+        _ if metadata.file_type().is_fifo() => format!("the named pipe {name}"),
+        _ if !metadata.is_file() && !metadata.is_dir() => format!("the special file {name}"),
+        _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) => format!("{name} open for writing"),
+        _ if information.find("lock").is_some() => format!("a lock on {name}"),
+        // A transfer into pinned pages bypasses the write tracking.
+        _ if flags.contains(OFlags::DIRECT) => format!("{name} open with O_DIRECT"),
+        // The offset is a cookie of this host's file system.
+        _ if metadata.is_dir() && information.get("pos")? != "0" => {
+            format!("the partly read directory {name}")
+        }
+        _ => return Ok(None),
+    }))
+}

@@ -1,0 +1,175 @@
+//! UDP sockets, with their queued datagrams.
+
+use std::io::IoSliceMut;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use anyhow::{Context, Result, bail};
+use libc::{SOL_IP, SOL_IPV6, SOL_SOCKET};
+use nix::errno::Errno;
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, SockaddrIn, SockaddrIn6, SockaddrStorage, recvmsg,
+};
+use rustix::event::PollFlags;
+use rustix::net::{self, SendFlags};
+use serde::{Deserialize, Serialize};
+
+use super::options::{OptionValue, apply_options};
+use super::tcp::{bind_unless_unbound, create_ip_socket, read_addresses};
+use crate::engine::sys::descriptor::{get_option, poll_descriptor, set_option};
+use crate::{Cause, ConnectionKey, RELAY_MARK, SocketFactory};
+
+/// No datagram of a UDP socket, or of a Unix socket with the default limits, is longer.
+const MAX_DATAGRAM_BYTES: usize = 1 << 20;
+const HEADER_LENGTH: usize = 8;
+const CHECKSUM_OFFSET: i32 = 6;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct UdpSocket {
+    local: SocketAddr,
+    remote: Option<SocketAddr>,
+    datagrams: Vec<Datagram>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Datagram {
+    source: Option<SocketAddr>,
+    destination: Option<SocketAddr>,
+    #[serde(with = "serde_bytes")]
+    pub payload: Vec<u8>,
+}
+
+pub fn scan_socket(socket: &OwnedFd) -> Result<UdpSocket> {
+    let (local, remote) = read_addresses(socket)?;
+    let events = poll_descriptor(socket, PollFlags::IN | PollFlags::RDHUP);
+    if events.intersects(PollFlags::ERR | PollFlags::RDHUP) {
+        bail!(Cause::Descriptor(
+            "a UDP socket that is shut down, or has an error that it has not read".into()
+        ));
+    }
+    let mut datagrams = Vec::new();
+    if events.contains(PollFlags::IN) {
+        let names = [(SOL_IP, libc::IP_RECVORIGDSTADDR), (SOL_IPV6, libc::IPV6_RECVORIGDSTADDR)];
+        let saved = names.map(|(level, name)| get_option::<i32>(socket, level, name).ok());
+        let set_all = |values: [Option<i32>; 2]| {
+            names.iter().zip(values).try_for_each(|((level, name), value)| {
+                value.map_or(Ok(()), |value| set_option(socket, *level, *name, &value))
+            })
+        };
+        set_all(saved.map(|value| value.and(Some(1))))?;
+        let result = peek_datagrams(socket);
+        set_all(saved)?;
+        datagrams = result?;
+    }
+    Ok(UdpSocket { local, remote, datagrams })
+}
+
+/// Also works for a Unix socket that keeps message boundaries.
+pub fn peek_datagrams(socket: &OwnedFd) -> Result<Vec<Datagram>> {
+    set_option(socket, SOL_SOCKET, libc::SO_PEEK_OFF, &0)?;
+    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    let result =
+        std::iter::from_fn(|| peek_next_datagram(socket, &mut buffer).transpose()).collect();
+    set_option(socket, SOL_SOCKET, libc::SO_PEEK_OFF, &-1)?;
+    result
+}
+
+fn peek_next_datagram(socket: &OwnedFd, buffer: &mut [u8]) -> Result<Option<Datagram>> {
+    let (mut control, mut buffers) = (vec![0; 512], [IoSliceMut::new(buffer)]);
+    let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
+    let message = match recvmsg::<SockaddrStorage>(
+        socket.as_raw_fd(),
+        &mut buffers,
+        Some(&mut control),
+        flags,
+    ) {
+        Err(Errno::EAGAIN) => return Ok(None),
+        result => result.context("peek at a datagram")?,
+    };
+    // A sequenced-packet socket returns empty messages without end after its shutdown.
+    if message.bytes == 0 && poll_descriptor(socket, PollFlags::RDHUP).contains(PollFlags::RDHUP) {
+        return Ok(None);
+    }
+    anyhow::ensure!(
+        !message.flags.contains(MsgFlags::MSG_TRUNC),
+        "a datagram exceeds {MAX_DATAGRAM_BYTES} bytes"
+    );
+    let source = message.address.and_then(|address| {
+        address
+            .as_sockaddr_in()
+            .map(|address| (*address).into())
+            .or(address.as_sockaddr_in6().map(|address| (*address).into()))
+    });
+    let mut destination = None;
+    for control in message.cmsgs()? {
+        match control {
+            ControlMessageOwned::Ipv4OrigDstAddr(address) => {
+                destination = Some(SockaddrIn::from(address).into())
+            }
+            ControlMessageOwned::Ipv6OrigDstAddr(address) => {
+                destination = Some(SockaddrIn6::from(address).into())
+            }
+            ControlMessageOwned::UdpGroSegments(_) => bail!(Cause::Descriptor(
+                "a UDP socket with coalesced datagrams in its queue".into()
+            )),
+            _ => {}
+        }
+    }
+    let length = message.bytes;
+    Ok(Some(Datagram { source, destination, payload: buffer[..length].to_vec() }))
+}
+
+impl UdpSocket {
+    pub fn create(
+        &self,
+        create_socket: &SocketFactory,
+        options: &[OptionValue],
+    ) -> Result<OwnedFd> {
+        let socket = create_ip_socket(create_socket, self.local, libc::SOCK_DGRAM, 0)?;
+        apply_options(&socket, options)?;
+        bind_unless_unbound(&socket, self.local)?;
+        if let Some(remote) = self.remote {
+            net::connect(&socket, &remote)
+                .with_context(|| format!("connect a UDP socket to {remote}"))?;
+        }
+        Ok(socket)
+    }
+
+    /// Sends the queued datagrams again. All sockets must exist, since several may share a port.
+    pub fn refill_queue(&self, create_socket: &SocketFactory) -> Result<()> {
+        let mut senders: [Option<OwnedFd>; 2] = [None, None];
+        for datagram in &self.datagrams {
+            let addresses = datagram
+                .destination
+                .zip(datagram.source)
+                .context("a datagram lacks its addresses")?;
+            let ConnectionKey { program: destination, relay: source } =
+                ConnectionKey::new(addresses.0, addresses.1);
+            let sender = match &mut senders[usize::from(source.is_ipv6())] {
+                Some(sender) => sender,
+                empty => empty.insert(create_raw_socket(create_socket, source)?),
+            };
+            let length = (HEADER_LENGTH + datagram.payload.len()) as u16;
+            let header = [source.port(), destination.port(), length, 0].map(u16::to_be_bytes);
+            let strip_port = |ip: IpAddr| SocketAddr::new(ip, 0);
+            net::bind(&*sender, &strip_port(source.ip()))?;
+            let packet = [header.as_flattened(), &datagram.payload].concat();
+            net::sendto(&*sender, &packet, SendFlags::DONTWAIT, &strip_port(destination.ip()))
+                .context("refill a UDP socket's queue")?;
+        }
+        Ok(())
+    }
+}
+
+/// A raw socket can send from any port, also from one that the program has bound.
+fn create_raw_socket(create_socket: &SocketFactory, address: SocketAddr) -> Result<OwnedFd> {
+    let socket = create_ip_socket(create_socket, address, libc::SOCK_RAW, libc::IPPROTO_UDP)?;
+    set_option(&socket, SOL_SOCKET, libc::SO_MARK, &RELAY_MARK)?;
+    if address.is_ipv6() {
+        set_option(&socket, SOL_IPV6, libc::IPV6_TRANSPARENT, &1)?;
+        set_option(&socket, SOL_IPV6, libc::IPV6_CHECKSUM, &CHECKSUM_OFFSET)?;
+    } else {
+        set_option(&socket, SOL_IP, libc::IP_TRANSPARENT, &1)?;
+    }
+    Ok(socket)
+}

@@ -1,0 +1,125 @@
+//! The source's list of the files that the target knows.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+use super::hashes::{FileVersion, get_version};
+use super::shared_memory::SharedMemoryCopier;
+use super::{FileId, FileReference, HashCache, check_path_exists};
+use crate::Cause;
+use crate::engine::batch::Tracee;
+use crate::engine::memory::mappings::MapsEntry;
+use crate::engine::process::Process;
+use crate::engine::records::{Record, RecordWriter};
+
+/// The magic numbers of procfs, sysfs and both cgroup file systems.
+const KERNEL_FILE_SYSTEMS: [u64; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
+
+#[derive(PartialEq, Eq, Hash)]
+enum FileKey {
+    /// The path, the device as `maps` prints it, and the inode.
+    Mapped(PathBuf, Vec<u8>, u64),
+    Open(PathBuf, FileVersion),
+    Local(PathBuf),
+}
+
+pub struct FileCatalog<'a> {
+    writer: &'a RecordWriter<'a>,
+    hashes: &'a HashCache,
+    ids: Mutex<HashMap<FileKey, FileId>>,
+    shared_memory: Mutex<SharedMemoryCopier>,
+}
+
+impl<'a> FileCatalog<'a> {
+    pub fn new(writer: &'a RecordWriter<'a>, hashes: &'a HashCache) -> Self {
+        Self { writer, hashes, ids: Mutex::default(), shared_memory: Mutex::default() }
+    }
+
+    pub fn add_mapped_file(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        self.add_file(build_mapping_key(entry), || {
+            let path = entry.path.display();
+            let file = process.open_path(entry.path, OFlags::RDONLY | OFlags::NONBLOCK);
+            let file = file.map_err(|error| {
+                Cause::Mapping(format!("{path}, which cannot be opened: {error}"))
+            })?;
+            // Overlay file systems show another device in `maps`, so only the inodes compare.
+            let metadata = file.metadata()?;
+            if !metadata.is_file() || metadata.ino() != entry.inode {
+                bail!(Cause::Mapping(format!(
+                    "{path}, which is not a regular file or has been replaced"
+                )));
+            }
+            self.build_identical_reference(entry.path, &file)
+        })
+    }
+
+    /// The next [`Self::send_shared_memory`] reads the content through this mapping.
+    pub fn add_shared_memory(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        let reference = || Ok(FileReference::SharedMemory { name: entry.path.into() });
+        let id = self.add_file(build_mapping_key(entry), reference)?;
+        self.shared_memory.lock().add_mapping(id, process.pid, entry);
+        Ok(id)
+    }
+
+    pub fn add_executable(&self, process: &Process) -> Result<FileId> {
+        let path = process.read_link("exe")?;
+        check_path_exists(&path).map_err(Cause::Mapping)?;
+        self.add_open_file(&path, &process.get_path("exe"))
+    }
+
+    /// `link` is the file's link in `/proc`, which opens it whatever `path` names now.
+    pub fn add_open_file(&self, path: &Path, link: &str) -> Result<FileId> {
+        let metadata = std::fs::metadata(link)?;
+        if !metadata.is_file()
+            || KERNEL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(link)?.f_type as u64))
+        {
+            return self.add_file(FileKey::Local(path.into()), || {
+                Ok(FileReference::Local { path: path.into() })
+            });
+        }
+        self.add_file(FileKey::Open(path.into(), get_version(&metadata)), || {
+            let file = File::open(link).with_context(|| format!("open {}", path.display()))?;
+            self.build_identical_reference(path, &file)
+        })
+    }
+
+    /// Sends the pages that have changed in the shared memory that was added since the last call.
+    pub fn send_shared_memory<'t>(
+        &self,
+        find_tracee: impl Fn(i32) -> Option<&'t Tracee>,
+    ) -> Result<()> {
+        self.shared_memory.lock().send_changes(find_tracee, self.writer)
+    }
+
+    fn build_identical_reference(&self, path: &Path, file: &File) -> Result<FileReference> {
+        let hash =
+            self.hashes.hash_file(file).with_context(|| format!("read {}", path.display()))?;
+        Ok(FileReference::Identical { path: path.into(), hash })
+    }
+
+    fn add_file(
+        &self,
+        key: FileKey,
+        build_reference: impl FnOnce() -> Result<FileReference>,
+    ) -> Result<FileId> {
+        // The lock also keeps the records in the order of their ids.
+        let mut ids = self.ids.lock();
+        if let Some(id) = ids.get(&key) {
+            return Ok(*id);
+        }
+        self.writer.send(&Record::File(build_reference()?))?;
+        let id = FileId(ids.len() as u32);
+        ids.insert(key, id);
+        Ok(id)
+    }
+}
+
+fn build_mapping_key(entry: &MapsEntry) -> FileKey {
+    FileKey::Mapped(entry.path.into(), entry.device.into(), entry.inode)
+}

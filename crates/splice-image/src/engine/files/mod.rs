@@ -1,0 +1,53 @@
+//! The files that a program has open or mapped.
+//!
+//! The source's [`FileCatalog`] gives each file an id, and sends a [`FileReference`] for it. The
+//! target's [`FileResolver`] turns that into an equal file, or refuses.
+
+mod catalog;
+mod hashes;
+mod resolver;
+mod shared_memory;
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::catalog::FileCatalog;
+pub use self::hashes::HashCache;
+pub use self::resolver::FileResolver;
+
+/// The index of a file's record among an image's file records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(u32);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum FileReference {
+    /// The target has a file with this content at the same path.
+    Identical { path: OsString, hash: u128 },
+    /// The target's own object at the same path: a directory, a device, or a file of the kernel.
+    Local { path: OsString },
+    /// Memory that mappings share and that no path names. Its content follows in other records.
+    SharedMemory { name: OsString },
+}
+
+/// `/proc` appends this to the last path of a file that has been unlinked.
+const DELETED_SUFFIX: &[u8] = b" (deleted)";
+
+pub fn is_deleted(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(DELETED_SUFFIX)
+}
+
+/// Takes a path from `/proc`. The error describes the file for a [`Cause`](crate::Cause).
+pub fn check_path_exists(path: &Path) -> Result<(), String> {
+    match path.as_os_str().as_bytes().strip_suffix(DELETED_SUFFIX) {
+        None => Ok(()),
+        Some(name) if name.starts_with(b"/memfd:") => {
+            Err(format!("the memfd {}", String::from_utf8_lossy(&name[7..])))
+        }
+        Some(name) => {
+            Err(format!("the deleted or replaced file {}", String::from_utf8_lossy(name)))
+        }
+    }
+}

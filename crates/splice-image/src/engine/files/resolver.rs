@@ -1,0 +1,103 @@
+//! Finds or creates the target's equal of each file of the source.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+
+use super::{DELETED_SUFFIX, FileId, FileReference, HashCache};
+use crate::Cause;
+use crate::engine::descriptors::reopen_descriptor;
+use crate::engine::process::Process;
+
+const MAX_MEMFD_NAME_BYTES: usize = 249;
+
+enum ResolvedFile {
+    Path(PathBuf),
+    SharedMemory(File),
+    /// The refusal waits until the file is used: a process that comes and goes may have held it.
+    Unavailable(Cause),
+}
+
+pub struct FileResolver {
+    /// Paths are resolved in this process's mount namespace.
+    root: Arc<Process>,
+    files: Vec<ResolvedFile>,
+}
+
+impl FileResolver {
+    pub fn new(root: Arc<Process>) -> Self {
+        Self { root, files: Vec::new() }
+    }
+
+    pub fn add_file(&mut self, reference: FileReference, hashes: &HashCache) -> Result<()> {
+        let file = match reference {
+            FileReference::Local { path } => ResolvedFile::Path(path.into()),
+            FileReference::Identical { path, hash } => {
+                self.find_identical_file(path.into(), hash, hashes)
+            }
+            FileReference::SharedMemory { name } => {
+                ResolvedFile::SharedMemory(create_memfd(&name)?)
+            }
+        };
+        self.files.push(file);
+        Ok(())
+    }
+
+    pub fn write_content(&self, id: FileId, offset: u64, content: &[u8]) -> Result<()> {
+        let ResolvedFile::SharedMemory(file) = self.get_file(id)? else {
+            bail!("{id:?} takes no content")
+        };
+        Ok(file.write_all_at(content, offset)?)
+    }
+
+    pub fn open_for_mapping(&self, id: FileId, is_writable: bool) -> Result<OwnedFd> {
+        self.open_file(id, if is_writable { OFlags::RDWR } else { OFlags::RDONLY })
+    }
+
+    pub fn open_file(&self, id: FileId, flags: OFlags) -> Result<OwnedFd> {
+        match self.get_file(id)? {
+            ResolvedFile::Path(path) => Ok(self.open_path(path, flags)?.into()),
+            ResolvedFile::SharedMemory(file) => reopen_descriptor(file, flags),
+            ResolvedFile::Unavailable(cause) => bail!(cause.clone()),
+        }
+    }
+
+    fn get_file(&self, id: FileId) -> Result<&ResolvedFile> {
+        self.files.get(id.0 as usize).with_context(|| format!("{id:?} is undefined"))
+    }
+
+    fn open_path(&self, path: &Path, flags: OFlags) -> Result<File, Cause> {
+        let describe =
+            |error| Cause::IncompatibleTarget(format!("cannot open {}: {error}", path.display()));
+        self.root.open_path(path, flags).map_err(describe)
+    }
+
+    fn find_identical_file(&self, path: PathBuf, hash: u128, hashes: &HashCache) -> ResolvedFile {
+        let is_identical = |file: &File| {
+            file.metadata().is_ok_and(|metadata| metadata.is_file())
+                && hashes.hash_file(file).is_ok_and(|actual| actual == hash)
+        };
+        match self.open_path(&path, OFlags::RDONLY | OFlags::NONBLOCK) {
+            Ok(file) if is_identical(&file) => ResolvedFile::Path(path),
+            Ok(_) => ResolvedFile::Unavailable(Cause::IncompatibleTarget(format!(
+                "has another version of {}",
+                path.display()
+            ))),
+            Err(cause) => ResolvedFile::Unavailable(cause),
+        }
+    }
+}
+
+/// `name` is from `maps`. The name of a memfd stays the same through further moves.
+fn create_memfd(name: &OsString) -> Result<File> {
+    let name = name.as_bytes().strip_suffix(DELETED_SUFFIX).unwrap_or(name.as_bytes());
+    let name = name.strip_prefix(b"/memfd:").unwrap_or(name);
+    Ok(memfd_create(&name[..name.len().min(MAX_MEMFD_NAME_BYTES)], MemfdFlags::CLOEXEC)?.into())
+}

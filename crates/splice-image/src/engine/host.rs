@@ -1,0 +1,92 @@
+//! What a host must provide to capture an image, and to continue another host's.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::batch::Tracee;
+use super::memory::mappings::read_vdso;
+use super::refusals::RefusalList;
+use super::sys::{descriptor, memory};
+use crate::{Cause, Refusal};
+
+/// The flags of `/proc/cpuinfo`, or their prefixes, for instructions that a program can use.
+/// The other flags describe the kernel, mitigations and virtualization.
+#[rustfmt::skip]
+const INSTRUCTION_FLAG_PREFIXES: &[&str] = &[
+    "3dnow", "abm", "adx", "aes", "amx_", "apx", "avx", "bmi", "cldemote", "clflushopt", "clwb",
+    "clzero", "cmpccxadd", "cx16", "f16c", "fma", "fsgsbase", "gfni", "hle", "lahf_lm", "movbe",
+    "movdir", "mwaitx", "ospke", "pclmulqdq", "pni", "popcnt", "rdpid", "rdpru", "rdrand", "rdseed",
+    "rdtscp", "rtm", "serialize", "sha", "sse", "ssse3", "tbm", "vaes", "vpclmulqdq", "waitpkg",
+    "xgetbv1", "xop", "xsave",
+];
+
+/// What the program may have cached about its host.
+#[derive(Serialize, Deserialize)]
+pub struct HostIdentity {
+    pub cpu_features: BTreeSet<String>,
+    vdso_hash: u128,
+    is_root_user: bool,
+}
+
+impl HostIdentity {
+    pub fn read(root: &Tracee, cpu_features: BTreeSet<String>, is_root_user: bool) -> Result<Self> {
+        Ok(Self { cpu_features, vdso_hash: xxh3_128(&read_vdso(root)?.1), is_root_user })
+    }
+
+    pub fn check_target(&self, target: &Self) -> Result<()> {
+        let refusals = RefusalList::default();
+        let refuse = |text: String| refusals.add(Cause::IncompatibleTarget(text).into());
+        let missing: Vec<&str> =
+            self.cpu_features.difference(&target.cpu_features).map(String::as_str).collect();
+        if !missing.is_empty() {
+            refuse(format!("lacks the CPU features {}", missing.join(", ")));
+        }
+        if self.vdso_hash != target.vdso_hash {
+            refuse("has a kernel with another vDSO".into());
+        }
+        if self.is_root_user != target.is_root_user {
+            let negation = if target.is_root_user { "runs" } else { "does not run" };
+            refuse(format!("{negation} services as root, unlike the source"));
+        }
+        refusals.check()
+    }
+}
+
+pub fn list_cpu_features() -> BTreeSet<String> {
+    // The kernel formats the file one CPU at a time, so this stops after the first.
+    let mut lines =
+        File::open("/proc/cpuinfo").into_iter().flat_map(|file| BufReader::new(file).lines());
+    let line = lines
+        .find_map(|line| line.ok().filter(|line| line.starts_with("flags")))
+        .unwrap_or_default();
+    let is_instruction =
+        |flag: &&str| INSTRUCTION_FLAG_PREFIXES.iter().any(|prefix| flag.starts_with(prefix));
+    line.split_ascii_whitespace().filter(is_instruction).map(str::to_owned).collect()
+}
+
+/// Fails unless this host's architecture and kernel can capture and restore images.
+pub fn check_host_support() -> Result<(), Refusal> {
+    probe_kernel().map_err(|error| Cause::UnsupportedHost(format!("{error:#}")).into())
+}
+
+fn probe_kernel() -> Result<()> {
+    let userfaultfd = memory::create_userfaultfd().context("userfaultfd is unavailable")?;
+    memory::enable_write_tracking(&userfaultfd).context("write tracking needs Linux 6.7")?;
+    let pagemap = File::open("/proc/self/pagemap").context("/proc/self/pagemap is unavailable")?;
+    memory::scan_private_pages(&pagemap, (0, 4096), false, false, &mut [Default::default()])
+        .context("PAGEMAP_SCAN needs Linux 6.7")?;
+    let own = (std::process::id() as i32, std::os::fd::AsRawFd::as_raw_fd(&pagemap));
+    descriptor::is_same_description(own, own).context("kcmp is unavailable")?;
+    for path in ["/proc/self/timers", "/proc/thread-self/children"] {
+        std::fs::metadata(path)
+            .with_context(|| format!("{path} needs CONFIG_CHECKPOINT_RESTORE"))?;
+    }
+    let scope = std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
+    anyhow::ensure!(scope.trim() != "3", "kernel.yama.ptrace_scope forbids ptrace");
+    Ok(())
+}

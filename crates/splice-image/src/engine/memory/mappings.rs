@@ -1,0 +1,209 @@
+//! Parses `/proc/PID/maps` and `smaps`, and decides which mappings an image can carry.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::ranges::Range;
+use crate::Cause;
+use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, Tracee};
+use crate::engine::files::{check_path_exists, is_deleted};
+
+/// The mappings that the kernel creates, and that a restore moves to their old addresses.
+pub const KERNEL_MAPPINGS: [&str; 3] = ["[vvar]", "[vvar_vclock]", "[vdso]"];
+pub const USER_ADDRESS_LIMIT: u64 = 0x7fff_ffff_f000;
+
+bitflags::bitflags! {
+    /// The `VmFlags` of `smaps` that an image carries.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+    pub struct MappingFlags: u32 {
+        const SHARED = 1;
+        const GROWS_DOWN = 1 << 1;
+        const NO_RESERVE = 1 << 2;
+        const DROPPABLE = 1 << 3;
+        const ACCOUNTED = 1 << 4;
+        const MAY_WRITE = 1 << 5;
+        const DONT_FORK = 1 << 6;
+        const WIPE_ON_FORK = 1 << 7;
+        const DONT_DUMP = 1 << 8;
+        const HUGE_PAGE = 1 << 9;
+        const NO_HUGE_PAGE = 1 << 10;
+        const MERGEABLE = 1 << 11;
+        const SEQUENTIAL = 1 << 12;
+        const RANDOM = 1 << 13;
+        const LOCKED = 1 << 14;
+        const LOCKED_ON_FAULT = 1 << 15;
+    }
+}
+
+/// One mapping of `maps` or `smaps`. Only `smaps` has the fields after `path`, and all flags.
+#[derive(Clone)]
+pub struct MapsEntry<'a> {
+    pub range: Range,
+    pub protection: i32,
+    pub flags: MappingFlags,
+    pub offset: u64,
+    pub device: &'a [u8],
+    pub inode: u64,
+    pub path: &'a Path,
+    pub protection_key: u8,
+    /// Whether the engine's userfaultfd tracks its writes.
+    pub is_tracked: bool,
+    unknown_flag: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum MappingKind {
+    Anonymous,
+    File,
+    /// Shared memory that no path names: anonymous, a memfd, or a deleted file.
+    SharedMemory,
+    /// An index into [`KERNEL_MAPPINGS`].
+    Kernel(u8),
+}
+
+impl MapsEntry<'_> {
+    pub fn classify(&self) -> Result<MappingKind, Cause> {
+        let (name, path) = (self.path.as_os_str().as_bytes(), self.path.display());
+        if let Some(index) = KERNEL_MAPPINGS.iter().position(|known| known.as_bytes() == name) {
+            return Ok(MappingKind::Kernel(index as u8));
+        }
+        let is_shared = self.flags.contains(MappingFlags::SHARED);
+        let is_writable =
+            self.protection & libc::PROT_WRITE != 0 || self.flags.contains(MappingFlags::MAY_WRITE);
+        let description = match name {
+            _ if let Some(flag) = self.unknown_flag => {
+                let subject = if name.is_empty() { "memory".into() } else { path.to_string() };
+                format!("{subject} with the VmFlags entry {:?}", String::from_utf8_lossy(flag))
+            }
+            b"" | b"[heap]" | b"[stack]" => return Ok(MappingKind::Anonymous),
+            b"/dev/zero" if !is_shared => return Ok(MappingKind::Anonymous),
+            _ if name.starts_with(b"/SYSV") => "System V shared memory".into(),
+            _ if !name.starts_with(b"/") => path.to_string(),
+            _ if is_shared && is_deleted(self.path) => return Ok(MappingKind::SharedMemory),
+            _ if let Err(description) = check_path_exists(self.path) => description,
+            _ if is_shared && is_writable => format!("{path} shared and writable"),
+            _ => return Ok(MappingKind::File),
+        };
+        Err(Cause::Mapping(description))
+    }
+
+    /// Whether it can have pages that no other process and no file has. The kernel may discard a
+    /// droppable mapping's pages at any time, so the image omits them.
+    pub fn has_private_pages(&self) -> bool {
+        !self.flags.intersects(MappingFlags::SHARED | MappingFlags::DROPPABLE)
+            && !matches!(self.classify(), Ok(MappingKind::Kernel(_)))
+    }
+}
+
+/// Returns the program's mappings in ascending order, without the control area.
+pub fn parse_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
+    let mut entries: Vec<MapsEntry> = Vec::new();
+    for line in text.split(|byte| *byte == b'\n') {
+        if matches!(line.first(), Some(b'0'..=b'9' | b'a'..=b'f')) {
+            let context = || format!("invalid maps line {:?}", String::from_utf8_lossy(line));
+            entries.push(parse_header(line).with_context(context)?);
+        } else if let Some(entry) = entries.last_mut() {
+            if let Some(names) = line.strip_prefix(b"VmFlags:") {
+                parse_flags(names, entry);
+            } else if let Some(key) = line.strip_prefix(b"ProtectionKey:") {
+                entry.protection_key = str::from_utf8(key)?.trim().parse()?;
+            }
+        }
+    }
+    let mut previous_end = 0;
+    entries.retain_mut(|entry| {
+        // The lines of a running process can overlap, because the file is not read atomically.
+        let overlap = previous_end.max(entry.range.0) - entry.range.0;
+        (entry.range.0, entry.offset) = (entry.range.0 + overlap, entry.offset + overlap);
+        previous_end = previous_end.max(entry.range.1);
+        entry.range.0 < entry.range.1.min(USER_ADDRESS_LIMIT)
+            && !(CONTROL_ADDRESS..CONTROL_END).contains(&entry.range.0)
+    });
+    Ok(entries)
+}
+
+fn parse_header(line: &[u8]) -> Option<MapsEntry<'_>> {
+    let parse_number = |field, radix| u64::from_str_radix(str::from_utf8(field).ok()?, radix).ok();
+    let mut fields = line.splitn(6, |byte| *byte == b' ');
+    let mut bounds = fields.next()?.split(|byte| *byte == b'-');
+    let range = (parse_number(bounds.next()?, 16)?, parse_number(bounds.next()?, 16)?);
+    let permissions = fields.next()?.first_chunk::<4>()?;
+    Some(MapsEntry {
+        range,
+        protection: (0..3).filter(|bit| permissions[*bit] != b'-').map(|bit| 1 << bit).sum(),
+        flags: if permissions[3] == b's' { MappingFlags::SHARED } else { MappingFlags::empty() },
+        offset: parse_number(fields.next()?, 16)?,
+        device: fields.next()?,
+        inode: parse_number(fields.next()?, 10)?,
+        path: Path::new(OsStr::from_bytes(fields.next().unwrap_or_default().trim_ascii_start())),
+        protection_key: 0,
+        is_tracked: false,
+        unknown_flag: None,
+    })
+}
+
+fn parse_flags<'a>(names: &'a [u8], entry: &mut MapsEntry<'a>) {
+    for name in names.split(|byte| *byte == b' ') {
+        entry.is_tracked |= name == b"uw";
+        entry.flags |= match name {
+            // These follow from the permissions and the backing, or are the kernel's bookkeeping.
+            b"" | b"rd" | b"wr" | b"ex" | b"sh" | b"mr" | b"me" | b"ms" | b"sd" | b"uw" => continue,
+            b"gd" => MappingFlags::GROWS_DOWN,
+            b"nr" => MappingFlags::NO_RESERVE,
+            b"dp" => MappingFlags::DROPPABLE,
+            b"ac" => MappingFlags::ACCOUNTED,
+            b"mw" => MappingFlags::MAY_WRITE,
+            b"dc" => MappingFlags::DONT_FORK,
+            b"wf" => MappingFlags::WIPE_ON_FORK,
+            b"dd" => MappingFlags::DONT_DUMP,
+            b"hg" => MappingFlags::HUGE_PAGE,
+            b"nh" => MappingFlags::NO_HUGE_PAGE,
+            b"mg" => MappingFlags::MERGEABLE,
+            b"sr" => MappingFlags::SEQUENTIAL,
+            b"rr" => MappingFlags::RANDOM,
+            b"lo" => MappingFlags::LOCKED,
+            b"lf" => MappingFlags::LOCKED_ON_FAULT,
+            _ => {
+                entry.unknown_flag = Some(name);
+                continue;
+            }
+        };
+    }
+}
+
+/// Returns the address and the content of the vDSO.
+pub fn read_vdso(tracee: &Tracee) -> Result<(u64, Vec<u8>)> {
+    let text = tracee.process.read_file("maps")?;
+    let entries = parse_mappings(&text)?;
+    let entry = entries.iter().find(|entry| entry.path == Path::new("[vdso]"));
+    let (start, end) = entry.context("the process has no vDSO")?.range;
+    let mut content = vec![0; (end - start) as usize];
+    tracee.memory.read_exact_at(&mut content, start)?;
+    Ok((start, content))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unknown_flag_refuses_by_name() {
+        let text = b"1000-2000 rw-p 00000000 00:00 0 \nSize: 4 kB\nVmFlags: rd wr zz \n";
+        let cause = parse_mappings(text).unwrap()[0].classify().err().unwrap();
+        assert_eq!(cause.to_string(), "maps memory with the VmFlags entry \"zz\"");
+    }
+
+    #[test]
+    fn overlapping_lines_keep_their_file_offsets() {
+        let text =
+            b"1000-3000 r--p 00000000 08:01 7   /a b\n2000-5000 r--p 00001000 08:01 7   /a b\n";
+        let second = &parse_mappings(text).unwrap()[1];
+        assert_eq!((second.range, second.offset), ((0x3000, 0x5000), 0x2000));
+        assert_eq!(second.path, Path::new("/a b"));
+    }
+}

@@ -1,0 +1,204 @@
+//! Finds changed pages with asynchronous userfaultfd write protection and `PAGEMAP_SCAN`.
+//!
+//! The tracking exists only during a move. Closing the userfaultfd ends it.
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, Result};
+use syscalls::Sysno;
+
+use super::layout::{Backing, LayoutUpdate, Mapping, compare_layouts};
+use super::mappings::{MappingFlags, MappingKind, MapsEntry, parse_mappings};
+use super::ranges::{Range, append_range, subtract_ranges, unite_ranges};
+use crate::engine::batch::{Batch, Tracee, words};
+use crate::engine::files::FileCatalog;
+use crate::engine::parallel::run_both;
+use crate::engine::process::Process;
+use crate::engine::refusals::RefusalList;
+use crate::engine::sys::memory::{self, PageRegion};
+use crate::engine::tracer::Tracer;
+
+const REGION_BUFFER_LENGTH: usize = 8192;
+
+pub struct MemoryTracker {
+    userfaultfd: OwnedFd,
+    pagemap: File,
+    regions: Vec<PageRegion>,
+    /// The layout that the target has.
+    mappings: Vec<Mapping>,
+    /// The private pages that the target has.
+    copied: Vec<Range>,
+    /// Pages that the last round failed to read.
+    pub unreadable: Vec<Range>,
+}
+
+#[derive(Default)]
+struct ScannedPages {
+    present: Vec<Range>,
+    written: Vec<Range>,
+}
+
+impl MemoryTracker {
+    /// The process must be stopped.
+    pub fn create(tracer: &mut Tracer, tracee: &Tracee) -> Result<Self> {
+        let process = &tracee.process;
+        let mut batch = Batch::new(process.host_pid);
+        let call = batch.push(Sysno::userfaultfd, [memory::UFFD_USER_MODE_ONLY]);
+        let fd = batch.run(tracer, tracee)?.get(call) as i32;
+        let duplicate = process.duplicate_descriptor(fd);
+        let mut batch = Batch::new(process.host_pid);
+        batch.push(Sysno::close, words![fd]);
+        batch.run(tracer, tracee)?;
+        let userfaultfd = duplicate?;
+        memory::enable_write_tracking(&userfaultfd).context("enable write tracking")?;
+        Ok(Self {
+            userfaultfd,
+            pagemap: File::open(process.get_path("pagemap"))?,
+            regions: vec![PageRegion::default(); REGION_BUFFER_LENGTH],
+            mappings: Vec::new(),
+            copied: Vec::new(),
+            unreadable: Vec::new(),
+        })
+    }
+
+    /// Returns the layout's changes and the pages to copy since the previous call. The process may
+    /// run, so the result is approximate, and a later call corrects it. Returns `None` if the
+    /// process has exited or executed another file.
+    pub fn scan_running(
+        &mut self,
+        tracee: &Tracee,
+        files: &FileCatalog,
+    ) -> Result<Option<(LayoutUpdate, Vec<Range>)>> {
+        let text = tracee.process.read_file("smaps").unwrap_or_default();
+        if !tracee.has_control_area() {
+            return Ok(None);
+        }
+        let mut entries = parse_mappings(&text)?;
+        let mappings = convert_entries(&tracee.process, &mut entries, files, None)?;
+        for entry in entries.iter().filter(|entry| entry.has_private_pages() && !entry.is_tracked) {
+            // After a failure this scan skips the range, and the last one copies all of it.
+            let _ = memory::register_range(&self.userfaultfd, entry.range.0, entry.range.1);
+        }
+        let pages = self.scan_pages(&entries, true)?;
+        Ok(Some(self.record_changes(&entries, mappings, pages)))
+    }
+
+    /// Like [`Self::scan_running`], but exact, for a stopped process.
+    pub fn scan_stopped(
+        &mut self,
+        process: &Process,
+        files: &FileCatalog,
+        refusals: &RefusalList,
+    ) -> Result<(LayoutUpdate, Vec<Range>)> {
+        // Only `smaps` has the flags, but it walks all page tables, as the scan does.
+        let (text, pages) = run_both(
+            || process.read_file("smaps"),
+            || self.scan_pages(&parse_mappings(&process.read_file("maps")?)?, false),
+        );
+        let (text, mut pages) = (text?, pages?);
+        let mut entries = parse_mappings(&text)?;
+        let mappings = convert_entries(process, &mut entries, files, Some(refusals))?;
+        let private = list_ranges(&entries, MapsEntry::has_private_pages);
+        let omitted = subtract_ranges(&[(0, u64::MAX)], &private);
+        pages.present = subtract_ranges(&pages.present, &omitted);
+        pages.written = subtract_ranges(&pages.written, &omitted);
+        Ok(self.record_changes(&entries, mappings, pages))
+    }
+
+    fn scan_pages(&mut self, entries: &[MapsEntry], should_protect: bool) -> Result<ScannedPages> {
+        let mut runs: Vec<(Range, bool)> = Vec::new();
+        for entry in entries.iter().filter(|entry| entry.has_private_pages()) {
+            match (runs.last_mut(), entry.inode != 0) {
+                (Some(last), is_file) if (last.0.1, last.1) == (entry.range.0, is_file) => {
+                    last.0.1 = entry.range.1
+                }
+                (_, is_file) => runs.push((entry.range, is_file)),
+            }
+        }
+        let mut pages = ScannedPages::default();
+        for ((mut start, end), is_file) in runs {
+            while start < end {
+                let (pagemap, regions) = (&self.pagemap, &mut self.regions);
+                let count;
+                (count, start) = memory::scan_private_pages(
+                    pagemap,
+                    (start, end),
+                    is_file,
+                    should_protect,
+                    regions,
+                )
+                .context("PAGEMAP_SCAN")?;
+                for region in &regions[..count] {
+                    append_range(&mut pages.present, (region.start, region.end));
+                    if region.is_written() {
+                        append_range(&mut pages.written, (region.start, region.end));
+                    }
+                }
+            }
+        }
+        Ok(pages)
+    }
+
+    fn record_changes(
+        &mut self,
+        entries: &[MapsEntry],
+        mappings: Vec<Mapping>,
+        pages: ScannedPages,
+    ) -> (LayoutUpdate, Vec<Range>) {
+        let mut update = compare_layouts(&self.mappings, &mappings, &self.copied);
+        let retained = subtract_ranges(&self.copied, &update.unmapped);
+        update.discarded = subtract_ranges(&retained, &pages.present);
+        // Before Linux 6.13, `mremap` ends a mapping's tracking but leaves its pages marked clean.
+        let untracked = list_ranges(entries, |entry| !entry.is_tracked);
+        let stale = unite_ranges(&untracked, &std::mem::take(&mut self.unreadable));
+        let missing = subtract_ranges(&pages.present, &subtract_ranges(&retained, &stale));
+        (self.mappings, self.copied) = (mappings, pages.present);
+        (update, unite_ranges(&pages.written, &missing))
+    }
+}
+
+fn list_ranges<'a>(
+    entries: &[MapsEntry<'a>],
+    predicate: impl Fn(&MapsEntry<'a>) -> bool,
+) -> Vec<Range> {
+    entries.iter().filter(|entry| predicate(entry)).map(|entry| entry.range).collect()
+}
+
+/// Removes the entries that cannot move. Only the last round reports them, in `refusals`, because
+/// a running process may unmap them before.
+fn convert_entries(
+    process: &Process,
+    entries: &mut Vec<MapsEntry>,
+    files: &FileCatalog,
+    refusals: Option<&RefusalList>,
+) -> Result<Vec<Mapping>> {
+    let mut mappings = Vec::with_capacity(entries.len());
+    for entry in std::mem::take(entries) {
+        let mapping = match (convert_entry(process, &entry, files), refusals) {
+            (result, Some(refusals)) => refusals.filter_result(process, result)?,
+            (result, None) => result.ok(),
+        };
+        if let Some(mapping) = mapping {
+            mappings.push(mapping);
+            entries.push(entry);
+        }
+    }
+    Ok(mappings)
+}
+
+fn convert_entry(process: &Process, entry: &MapsEntry, files: &FileCatalog) -> Result<Mapping> {
+    let base = entry.range.0.wrapping_sub(entry.offset);
+    let (backing, flags) = match entry.classify()? {
+        MappingKind::Anonymous => (Backing::Anonymous, entry.flags),
+        MappingKind::Kernel(index) => (Backing::Kernel(index), MappingFlags::empty()),
+        MappingKind::File => {
+            (Backing::File { id: files.add_mapped_file(process, entry)?, base }, entry.flags)
+        }
+        MappingKind::SharedMemory => {
+            (Backing::File { id: files.add_shared_memory(process, entry)?, base }, entry.flags)
+        }
+    };
+    let MapsEntry { range, protection, protection_key, .. } = *entry;
+    Ok(Mapping { range, backing, protection, protection_key, flags })
+}

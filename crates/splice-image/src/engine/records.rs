@@ -1,0 +1,171 @@
+//! The format of an image: a sequence of records, each of which updates the target's skeleton.
+//!
+//! A record is its postcard encoding and an optional payload. It travels in fragments, whose last
+//! byte says whether another fragment follows.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::clocks::ClockSample;
+use super::descriptors::table::TableUpdate;
+use super::descriptors::tcp_queues::ConnectionState;
+use super::files::{FileId, FileReference};
+use super::host::HostIdentity;
+use super::memory::layout::LayoutUpdate;
+use super::memory::ranges::Range;
+use super::process_state::{ProcessState, Registrations};
+use super::seccomp::monitor::UsedFeatures;
+use super::threads::state::ThreadState;
+use super::tree::TreeUpdate;
+use crate::events::EventSender;
+use crate::{MAX_RECORD_BYTES, SourceEvent};
+
+/// Increase it with each release that changes a record, and keep reading the previous version.
+pub const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    /// The first record, whose encoding never changes.
+    Version(u32),
+    /// The second record.
+    Header {
+        root_pid: i32,
+        host: HostIdentity,
+        clocks: ClockSample,
+    },
+    /// Defines the next [`FileId`].
+    File(FileReference),
+    /// The payload is the content of shared memory at `offset`.
+    FileContent {
+        id: FileId,
+        offset: u64,
+    },
+    Tree(TreeUpdate),
+    Registrations {
+        pid: i32,
+        registrations: Registrations,
+    },
+    Layout {
+        pid: i32,
+        update: LayoutUpdate,
+    },
+    /// The payload is the content of `ranges`.
+    Pages {
+        pid: i32,
+        ranges: Vec<Range>,
+    },
+    Descriptors(TableUpdate),
+    /// The last record.
+    Final(FinalState),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FinalState {
+    pub processes: Vec<(ProcessState, Vec<ThreadState>)>,
+    pub connections: Vec<ConnectionState>,
+    pub features: UsedFeatures,
+    pub clocks: ClockSample,
+}
+
+/// Any thread of the source can send. The caller's queue provides the backpressure.
+pub struct RecordWriter<'a> {
+    events: &'a EventSender<SourceEvent>,
+    /// Keeps the fragments of a record together.
+    send_lock: Mutex<()>,
+    byte_count: AtomicU64,
+}
+
+impl<'a> RecordWriter<'a> {
+    pub fn new(events: &'a EventSender<SourceEvent>) -> Self {
+        Self { events, send_lock: Mutex::new(()), byte_count: AtomicU64::new(0) }
+    }
+
+    pub fn send(&self, record: &Record) -> Result<()> {
+        self.send_with_payload(record, 0, |_| {})
+    }
+
+    pub fn send_with_payload(
+        &self,
+        record: &Record,
+        length: usize,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> Result<()> {
+        let mut bytes = postcard::to_vec(record)?;
+        let payload_offset = bytes.len();
+        bytes.reserve_exact(length + 1);
+        bytes.resize(payload_offset + length, 0);
+        fill(&mut bytes[payload_offset..]);
+        self.byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let _guard = self.send_lock.lock();
+        for fragment in split_into_fragments(bytes) {
+            ensure!(
+                self.events.send(SourceEvent::Record(fragment.into())),
+                "the move was abandoned"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the length of the records since the previous call.
+    pub fn take_byte_count(&self) -> u64 {
+        self.byte_count.swap(0, Ordering::Relaxed)
+    }
+}
+
+fn split_into_fragments(bytes: Vec<u8>) -> Vec<Vec<u8>> {
+    let mut fragments = match bytes.len() < MAX_RECORD_BYTES {
+        true => vec![bytes],
+        false => bytes.chunks(MAX_RECORD_BYTES - 1).map(<[u8]>::to_vec).collect(),
+    };
+    let count = fragments.len();
+    for (index, fragment) in fragments.iter_mut().enumerate() {
+        fragment.push((index + 1 < count).into());
+    }
+    fragments
+}
+
+#[derive(Default)]
+pub struct RecordReader {
+    earlier_fragments: Vec<u8>,
+}
+
+impl RecordReader {
+    /// Returns the record that `fragment` completes, with its payload.
+    pub fn add_fragment(&mut self, mut fragment: Bytes) -> Result<Option<(Record, Bytes)>> {
+        ensure!(!fragment.is_empty(), "a record is empty");
+        let has_successor = fragment.split_off(fragment.len() - 1)[0] != 0;
+        if has_successor || !self.earlier_fragments.is_empty() {
+            self.earlier_fragments.extend_from_slice(&fragment);
+            if has_successor {
+                return Ok(None);
+            }
+            fragment = std::mem::take(&mut self.earlier_fragments).into();
+        }
+        let (record, payload) = postcard::take_from_bytes(&fragment)?;
+        Ok(Some((record, fragment.slice_ref(payload))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_any_length_survives_its_fragments() {
+        for length in (MAX_RECORD_BYTES - 4..MAX_RECORD_BYTES + 1).chain([0, 3 * MAX_RECORD_BYTES])
+        {
+            let payload: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            let bytes = [postcard::to_vec(&Record::Version(7)).unwrap(), payload.clone()].concat();
+            let (mut reader, mut records) = (RecordReader::default(), Vec::new());
+            for fragment in split_into_fragments(bytes) {
+                assert!(fragment.len() <= MAX_RECORD_BYTES);
+                records.extend(reader.add_fragment(fragment.into()).unwrap());
+            }
+            assert!(matches!(&records[..], [(Record::Version(7), actual)] if *actual == payload));
+        }
+    }
+}

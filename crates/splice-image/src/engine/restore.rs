@@ -1,0 +1,252 @@
+//! The target's thread: applies records to a skeleton, and resumes it on request.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use nix::sys::ptrace;
+use nix::unistd::Pid;
+use syscalls::Sysno;
+
+use super::batch::{Batch, words};
+use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
+use super::files::FileResolver;
+use super::host::{HostIdentity, list_cpu_features};
+use super::memory::pages::write_pages;
+use super::process_state::ProcessState;
+use super::program::ProgramState;
+use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
+use super::refusals::convert_error;
+use super::skeleton::{Skeleton, TRACE_OPTIONS};
+use super::sys::ptrace::get_extended_state;
+use super::threads::state::ThreadState;
+use crate::events::EventSender;
+use crate::target::TargetCommand;
+use crate::{Cause, ClockOffsets, Program, ProgramOptions, TargetEvent};
+
+pub(crate) fn run_target(
+    options: ProgramOptions,
+    commands: mpsc::Receiver<TargetCommand>,
+    backlog_bytes: &AtomicUsize,
+    events: &EventSender<TargetEvent>,
+) {
+    let mut input = RecordInput {
+        commands,
+        reader: RecordReader::default(),
+        backlog_bytes,
+        events,
+        applied_bytes: 0,
+    };
+    // The source stays paused until it has the error, so the error precedes the skeleton's teardown.
+    let mut restorer = None;
+    let result = Restorer::start(options, &mut input)
+        .and_then(|started| restorer.insert(started).apply_records(&mut input));
+    let result = result.and_then(|()| {
+        input.report_progress();
+        ensure!(
+            matches!(input.commands.recv()?, TargetCommand::Activate),
+            "a record follows the last one"
+        );
+        restorer.take().expect("it has staged").skeleton.resume_all()
+    });
+    events.send(result.map_or_else(
+        |error| TargetEvent::Failed(convert_error(error)),
+        |()| TargetEvent::Activated,
+    ));
+}
+
+struct RecordInput<'a> {
+    commands: mpsc::Receiver<TargetCommand>,
+    reader: RecordReader,
+    backlog_bytes: &'a AtomicUsize,
+    events: &'a EventSender<TargetEvent>,
+    /// The length of the fragment that was received last, which is still in the backlog.
+    applied_bytes: usize,
+}
+
+impl RecordInput<'_> {
+    fn receive_record(&mut self) -> Result<(Record, Bytes)> {
+        loop {
+            self.report_progress();
+            let TargetCommand::Record(fragment) = self.commands.recv()? else {
+                bail!("the image is incomplete")
+            };
+            self.applied_bytes = fragment.len();
+            if let Some(record) = self.reader.add_fragment(fragment)? {
+                return Ok(record);
+            }
+        }
+    }
+
+    fn report_progress(&mut self) {
+        self.backlog_bytes.fetch_sub(std::mem::take(&mut self.applied_bytes), Ordering::SeqCst);
+        (self.events.waker)();
+    }
+}
+
+struct Restorer {
+    program: Arc<ProgramState>,
+    skeleton: Skeleton,
+    files: FileResolver,
+    descriptors: DescriptorRestorer,
+    clocks: ClockOffsets,
+    xsave_length: usize,
+}
+
+impl Restorer {
+    fn start(options: ProgramOptions, input: &mut RecordInput) -> Result<Self> {
+        let (Record::Version(version), _) = input.receive_record()? else {
+            bail!("the image has no version")
+        };
+        ensure!(
+            version == FORMAT_VERSION,
+            Cause::IncompatibleTarget(format!("cannot read images of version {version}"))
+        );
+        let (Record::Header { root_pid, host, clocks }, _) = input.receive_record()? else {
+            bail!("the image has no header")
+        };
+        let clocks = ClockOffsets::continue_from(clocks);
+        let program = ProgramState::launch_skeleton(
+            options,
+            host.cpu_features.clone(),
+            |channel| {
+                _ = input.events.send(TargetEvent::Spawn {
+                    pid: root_pid,
+                    clock_offsets: clocks,
+                    channel,
+                })
+            },
+            |root| {
+                ptrace::seize(Pid::from_raw(root.host_pid), TRACE_OPTIONS)
+                    .context("trace the skeleton")
+            },
+        )?;
+        let launch = program.get_launch()?;
+        let root = launch.root.clone();
+        ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);
+        let mut skeleton = Skeleton::create(root.clone())?;
+        let tracee = &skeleton.get_mut(root_pid)?.tracee;
+        host.check_target(&HostIdentity::read(tracee, list_cpu_features(), launch.is_root_user)?)?;
+        Ok(Self {
+            program: Arc::new(program),
+            skeleton,
+            descriptors: DescriptorRestorer::default(),
+            clocks: ClockOffsets::read(&root)?,
+            xsave_length: get_extended_state(root.host_pid)?.len(),
+            files: FileResolver::new(root),
+        })
+    }
+
+    /// Returns once the skeleton is ready to resume.
+    fn apply_records(&mut self, input: &mut RecordInput) -> Result<()> {
+        loop {
+            let (record, payload) = input.receive_record()?;
+            match record {
+                Record::Version(_) | Record::Header { .. } => {
+                    bail!("the image has a second header")
+                }
+                Record::File(reference) => {
+                    self.files.add_file(reference, &self.program.file_hashes)?
+                }
+                Record::FileContent { id, offset } => {
+                    self.files.write_content(id, offset, &payload)?
+                }
+                Record::Tree(update) => self.skeleton.apply_update(&update, &self.files)?,
+                Record::Registrations { pid, registrations } => {
+                    let (tracer, process) = self.skeleton.split_mut(pid)?;
+                    registrations.apply(tracer, &process.tracee)?;
+                }
+                Record::Layout { pid, update } => {
+                    let (tracer, process) = self.skeleton.split_mut(pid)?;
+                    process.layout.apply_update(
+                        tracer,
+                        &process.tracee,
+                        &process.transfer,
+                        &self.files,
+                        &update,
+                    )?;
+                }
+                Record::Pages { pid, ranges } => {
+                    write_pages(&self.skeleton.get_mut(pid)?.tracee, &ranges, &payload)?
+                }
+                Record::Descriptors(update) => {
+                    let start = Instant::now();
+                    let context = RestoreContext {
+                        program: &self.program,
+                        files: &self.files,
+                        events: input.events,
+                        clocks: self.clocks,
+                    };
+                    self.descriptors.apply_update(&mut self.skeleton, &context, update)?;
+                    tracing::debug!(duration = ?start.elapsed(), "restored descriptors");
+                }
+                Record::Final(state) => return self.stage_image(state, input.events),
+            }
+        }
+    }
+
+    fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
+        let start = Instant::now();
+        let queues = self.descriptors.restore_connections(&self.skeleton, state.connections)?;
+        self.clocks.wait_until_after(state.clocks)?;
+        ensure!(
+            state.processes.len() == self.skeleton.processes.len(),
+            "the image lacks the state of a process"
+        );
+        for (process, threads) in state.processes {
+            self.restore_process(&process, threads)
+                .with_context(|| format!("restore process {}", process.pid))?;
+        }
+        self.program.observations.lock().features = state.features;
+        tracing::debug!(duration = ?start.elapsed(), "restored processes");
+        events.send(TargetEvent::Staged { program: Program(self.program.clone()), queues });
+        Ok(())
+    }
+
+    fn restore_process(
+        &mut self,
+        state: &ProcessState,
+        mut threads: Vec<ThreadState>,
+    ) -> Result<()> {
+        let host_limits = self.skeleton.host_limits;
+        let (tracer, process) = self.skeleton.split_mut(state.pid)?;
+        let (tracee, host_pid) = (&process.tracee, process.tracee.process.host_pid);
+        ensure!(threads.len() == process.threads.len(), "the image lacks the state of a thread");
+        let host_tids = threads.iter().map(|thread| {
+            process.threads.get(&thread.tid).copied().context("a thread is undefined")
+        });
+        let host_tids = host_tids.collect::<Result<Vec<i32>>>()?;
+
+        let mut batch = Batch::new(host_pid);
+        batch.push(Sysno::close, words![process.transfer.get_fd()]);
+        state.push_restore(&mut batch, &tracee.process, &host_limits, self.clocks.read_now_ns())?;
+        batch.run(tracer, tracee)?;
+        let mut batch = Batch::new(host_tids.first().copied().unwrap_or(host_pid));
+        for (thread, host_tid) in threads.iter().zip(&host_tids) {
+            thread.push_restore(&mut batch, state.pid, *host_tid)?;
+        }
+        batch.run(tracer, tracee)?;
+        let mut batch = Batch::new(host_pid);
+        state.push_dumpable(&mut batch);
+        batch.run(tracer, tracee)?;
+
+        let mut calls = self.program.interrupted_calls.lock();
+        for (thread, host_tid) in threads.iter_mut().zip(&host_tids) {
+            if let Some(deadline_ns) = thread.call_deadline_ns {
+                calls.import_call(
+                    tracer,
+                    tracee,
+                    *host_tid,
+                    &mut thread.registers,
+                    [self.clocks.read_now_ns(), deadline_ns],
+                )?;
+            }
+        }
+        tracee.unmap_control_area(tracer)?;
+        threads.iter().zip(host_tids).try_for_each(|(thread, host_tid)| {
+            thread.restore_registers(host_tid, self.xsave_length)
+        })
+    }
+}

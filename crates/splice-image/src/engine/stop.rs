@@ -1,0 +1,224 @@
+//! Stops every thread of the program, and resumes them as if nothing had happened.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
+use nix::sys::ptrace::{self, Options};
+use nix::unistd::Pid;
+
+use super::batch::Tracee;
+use super::process::{Fields, INIT_PID, Process, list_children};
+use super::program::ProgramState;
+use super::sys::ptrace::{self as requests, Registers};
+use super::threads::interrupted::{InterruptedCalls, abort_restartable_sequence};
+use super::tracer::{STOPPED_OPTIONS, Stop, Tracer};
+use crate::{Cause, ClockOffsets};
+
+/// A thread does not stop during an uninterruptible call, such as `fsync`.
+const STOP_TIMEOUT: Duration = Duration::from_millis(250);
+/// The selector of the 64-bit code segment.
+const USER_CODE_SEGMENT: u64 = 0x33;
+
+/// The values to resume with. A batch overwrites the thread's real registers, and its real mask
+/// blocks every signal.
+pub struct StoppedThread {
+    pub host_tid: i32,
+    pub registers: Registers,
+    pub signal_mask: u64,
+}
+
+pub struct StoppedProcess {
+    pub process: Arc<Process>,
+    /// The pid in the program's namespace: 0 for the root, and [`INIT_PID`] for an orphan.
+    pub parent_pid: i32,
+    pub status: Fields,
+    /// Empty for a zombie.
+    pub threads: Vec<StoppedThread>,
+}
+
+/// Dropping it resumes the program.
+#[derive(Default)]
+pub struct StoppedTree {
+    /// Parents precede their children.
+    pub processes: Vec<StoppedProcess>,
+}
+
+pub struct Stopper<'a> {
+    pub program: &'a ProgramState,
+    pub tracer: &'a mut Tracer,
+    pub calls: &'a mut InterruptedCalls,
+    pub clocks: ClockOffsets,
+}
+
+impl Stopper<'_> {
+    /// After an error, threads may still be seized. They are released when the calling thread ends.
+    pub fn stop_tree(&mut self) -> Result<StoppedTree> {
+        let root = self.program.get_launch()?.root.clone();
+        ensure!(!root.has_exited(), "the program has exited");
+        let (mut tree, deadline) = (StoppedTree::default(), Instant::now() + STOP_TIMEOUT);
+        // A parent stops first, because after a `vfork` it cannot stop until its child has run.
+        let mut queue = VecDeque::from([(root.clone(), 0)]);
+        loop {
+            while let Some((process, parent_pid)) = queue.pop_front() {
+                self.stop_process(&mut tree, process, parent_pid, deadline)?;
+            }
+            let mut missing: BTreeSet<i32> = root.list_ids("root/proc")?.into_iter().collect();
+            missing.remove(&INIT_PID);
+            missing.retain(|pid| tree.processes.iter().all(|stopped| stopped.process.pid != *pid));
+            if missing.is_empty() {
+                return Ok(tree);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the processes {missing:?} did not stop within {STOP_TIMEOUT:?}"
+            );
+            let parents = tree
+                .processes
+                .iter()
+                .map(|stopped| (stopped.process.host_pid, stopped.process.pid));
+            for (host_pid, parent_pid) in parents.chain([(self.program.options.init_pid, INIT_PID)])
+            {
+                let children =
+                    list_children(host_pid).into_iter().filter(|child| tree.find(*child).is_none());
+                queue.extend(
+                    children.filter_map(|child| {
+                        Some((Arc::new(Process::open(child).ok()?), parent_pid))
+                    }),
+                );
+            }
+        }
+    }
+
+    fn stop_process(
+        &mut self,
+        tree: &mut StoppedTree,
+        process: Arc<Process>,
+        parent_pid: i32,
+        deadline: Instant,
+    ) -> Result<()> {
+        let status = Fields(String::new());
+        tree.processes.push(StoppedProcess {
+            process: process.clone(),
+            parent_pid,
+            status,
+            threads: Vec::new(),
+        });
+        let stopped = tree.processes.last_mut().expect("it was just pushed");
+        while !process.has_exited() {
+            let mut tids = process.list_ids("task").unwrap_or_default();
+            tids.retain(|tid| stopped.threads.iter().all(|thread| thread.host_tid != *tid));
+            if tids.is_empty() && !stopped.threads.is_empty() {
+                stopped.status = process.read_fields("status")?;
+                return self.prepare_threads(stopped);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "threads {tids:?} could not be traced within {STOP_TIMEOUT:?}"
+            );
+            self.stop_threads(stopped, tids, deadline)?;
+        }
+        // A zombie stays until its parent waits. Init, or a parent that ignores SIGCHLD, reaps at once.
+        match process.read_fields("status") {
+            Ok(status) if parent_pid > INIT_PID && status.get("State")?.starts_with('Z') => {
+                stopped.status = status
+            }
+            _ => drop(tree.processes.pop()),
+        }
+        ensure!(parent_pid != 0, "the program has exited");
+        Ok(())
+    }
+
+    fn stop_threads(
+        &mut self,
+        stopped: &mut StoppedProcess,
+        mut tids: Vec<i32>,
+        deadline: Instant,
+    ) -> Result<()> {
+        // A thread that is exiting cannot be seized, and is absent from a later listing.
+        tids.retain(|tid| {
+            let pid = Pid::from_raw(*tid);
+            ptrace::seize(pid, Options::empty()).and_then(|()| ptrace::interrupt(pid)).is_ok()
+        });
+        if tids.is_empty() {
+            std::thread::yield_now();
+        }
+        for host_tid in tids {
+            if self.wait_for_interrupt(host_tid, deadline)? {
+                let registers = requests::get_registers(host_tid)?;
+                let signal_mask = requests::get_signal_mask(host_tid)?;
+                stopped.threads.push(StoppedThread { host_tid, registers, signal_mask });
+                ptrace::setoptions(Pid::from_raw(host_tid), STOPPED_OPTIONS)?;
+                requests::set_signal_mask(host_tid, u64::MAX)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if the thread has exited. A signal that comes first is delivered.
+    fn wait_for_interrupt(&mut self, tid: i32, deadline: Instant) -> Result<bool> {
+        loop {
+            let stop = self.tracer.wait_until(tid, Some(deadline))?;
+            match stop
+                .with_context(|| format!("thread {tid} did not stop within {STOP_TIMEOUT:?}"))?
+            {
+                Stop::Exited => return Ok(false),
+                Stop::Event { signal: libc::SIGTRAP, .. } => return Ok(true),
+                Stop::Signal(signal) => {
+                    ptrace::interrupt(Pid::from_raw(tid))?;
+                    requests::deliver_signal(tid, signal)?;
+                }
+                _ => bail!(Cause::Attribute("is stopped by a signal".into())),
+            }
+        }
+    }
+
+    fn prepare_threads(&mut self, stopped: &mut StoppedProcess) -> Result<()> {
+        let tracee = Tracee::open(stopped.process.clone())?;
+        for thread in &mut stopped.threads {
+            ensure!(
+                thread.registers.cs == USER_CODE_SEGMENT,
+                Cause::Attribute("runs 32-bit code".into())
+            );
+            abort_restartable_sequence(&tracee, thread)?;
+            self.calls.observe_thread(&tracee, thread, self.clocks.read_now_ns());
+        }
+        Ok(())
+    }
+}
+
+impl StoppedTree {
+    fn find(&self, host_pid: i32) -> Option<&StoppedProcess> {
+        self.processes.iter().find(|stopped| stopped.process.host_pid == host_pid)
+    }
+
+    /// Returns the processes that are not zombies.
+    pub fn list_live(&self) -> impl Iterator<Item = &StoppedProcess> {
+        self.processes.iter().filter(|stopped| !stopped.threads.is_empty())
+    }
+
+    /// Kills the program without resuming it.
+    pub fn kill(mut self) {
+        self.processes.drain(..).for_each(|stopped| stopped.process.kill());
+    }
+}
+
+impl Drop for StoppedTree {
+    fn drop(&mut self) {
+        let threads = || self.processes.iter().flat_map(|stopped| &stopped.threads);
+        for thread in threads() {
+            let _ = requests::set_registers(thread.host_tid, thread.registers);
+            let _ = requests::set_signal_mask(thread.host_tid, thread.signal_mask);
+        }
+        for thread in threads() {
+            // A killed thread cannot be detached. Its parent learns of it when the tracer ends.
+            if let Err(error) = ptrace::detach(Pid::from_raw(thread.host_tid), None)
+                && error != Errno::ESRCH
+            {
+                tracing::warn!("cannot resume thread {}: {error}", thread.host_tid);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Finds the causes of a refusal while the program runs, from `/proc` and the seccomp monitor.
+//!
+//! A freeze applies the same rules to the stopped program. It also finds the few causes that need
+//! a duplicate of a descriptor, such as a Unix socket's peer.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use super::descriptors::support::{StandardStreams, classify_descriptor};
+use super::files::check_path_exists;
+use super::memory::mappings::parse_mappings;
+use super::process::{Fields, Process, list_children};
+use super::program::ProgramState;
+use super::refusals::RefusalList;
+use super::timers::list_posix_timers;
+use crate::{Cause, Refusal};
+
+pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
+    let Ok(launch) = program.get_launch() else { return Vec::new() };
+    let (refusals, streams) = (RefusalList::default(), StandardStreams::new(launch));
+    let mut socket_inodes = BTreeSet::new();
+    for process in list_processes(program) {
+        // Any other error means that the process or the descriptor is gone.
+        let record = |result: Result<()>| drop(refusals.filter_result(&process, result));
+        record(
+            process
+                .read_fields("status")
+                .and_then(|status| check_process(&process, &status, &refusals)),
+        );
+        record(list_posix_timers(&process).map(drop));
+        for entry in
+            parse_mappings(&process.read_file("maps").unwrap_or_default()).unwrap_or_default()
+        {
+            record(entry.classify().map(drop).map_err(Into::into));
+        }
+        for fd in process.list_ids("fd").unwrap_or_default() {
+            let Ok(metadata) = std::fs::metadata(process.get_path(&format!("fd/{fd}"))) else {
+                continue;
+            };
+            if streams.list_indexes(&metadata).next().is_none() {
+                record(classify_descriptor(&process, fd, &metadata).map(drop));
+            }
+            socket_inodes.extend(metadata.file_type().is_socket().then_some(metadata.ino()));
+        }
+    }
+    if let Some(directory) = &program.options.working_directory
+        && std::fs::read_dir(launch.root.get_path(&format!("root{}", directory.display())))
+            .is_ok_and(|mut entries| entries.next().is_some())
+    {
+        refusals.add(Cause::Attribute("has files in its working directory".into()).into());
+    }
+    add_observed_refusals(program, &refusals, |inode| socket_inodes.contains(&inode));
+    refusals.to_vec()
+}
+
+pub fn measure_memory(program: &ProgramState) -> u64 {
+    let statuses = list_processes(program)
+        .into_iter()
+        .filter_map(|process| process.read_fields("status").ok());
+    let count_kibibytes = |status: Fields| -> u64 {
+        ["RssAnon", "RssShmem", "VmSwap"]
+            .iter()
+            .filter_map(|key| status.parse::<u64>(key).ok())
+            .sum()
+    };
+    statuses.map(count_kibibytes).sum::<u64>() << 10
+}
+
+pub fn add_observed_refusals(
+    program: &ProgramState,
+    refusals: &RefusalList,
+    is_socket_open: impl Fn(u64) -> bool,
+) {
+    let observations = program.observations.lock();
+    observations.refusals.iter().for_each(|refusal| refusals.add(refusal.clone()));
+    for (_, cause) in
+        observations.socket_refusals.iter().filter(|(inode, _)| is_socket_open(**inode))
+    {
+        refusals.add(cause.clone().into());
+    }
+}
+
+/// Adds the causes that belong to a process as a whole.
+pub fn check_process(process: &Process, status: &Fields, refusals: &RefusalList) -> Result<()> {
+    let refuse = |text: String| refusals.add_cause(process, Cause::Attribute(text));
+    let state = status.get("State")?;
+    if state.starts_with('Z') {
+        ensure!(
+            status.get("Threads")? == "1",
+            Cause::Attribute("has threads that outlive its main thread".into())
+        );
+        return Ok(());
+    }
+    if state.starts_with('T') {
+        refuse("is stopped by a signal".into());
+    }
+    // The files of a process that is not dumpable belong to root.
+    let environment = std::fs::File::open(process.get_path("environ"));
+    if environment.is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
+        anyhow::bail!(Cause::Attribute(
+            "is not dumpable, so only an agent that runs as root can move it".into()
+        ));
+    }
+    let root = process.read_link("root")?;
+    if root != Path::new("/") {
+        refuse(format!("has changed its root directory to {}", root.display()));
+    }
+    if let Err(description) = check_path_exists(&process.read_link("cwd")?) {
+        refuse(format!("works in {description}"));
+    }
+    Ok(())
+}
+
+fn list_processes(program: &ProgramState) -> Vec<Process> {
+    let mut pids = list_children(program.options.init_pid);
+    pids.extend(
+        program
+            .get_launch()
+            .ok()
+            .filter(|launch| !launch.root.has_exited())
+            .map(|launch| launch.root.host_pid),
+    );
+    let mut processes = Vec::new();
+    while let Some(pid) = pids.pop() {
+        pids.extend(list_children(pid));
+        processes.extend(Process::open(pid));
+    }
+    processes
+}

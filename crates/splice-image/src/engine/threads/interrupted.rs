@@ -1,0 +1,187 @@
+//! The system calls that a stop interrupts.
+//!
+//! The kernel restarts most of them from the registers, on any host. Two groups need more:
+//!
+//! - Relative sleeps, `poll` and `futex` keep their deadline in a *restart block*, which cannot be
+//!   read or written. The target makes the same call with the remaining time, and interrupts it.
+//! - `epoll_wait` and socket calls with a timeout fail with `EINTR`, although no handler ran.
+
+use anyhow::Result;
+use nix::sys::ptrace;
+use nix::unistd::Pid;
+use rustc_hash::FxHashMap;
+use std::os::unix::fs::FileExt;
+use syscalls::Sysno;
+use zerocopy::IntoBytes;
+
+use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, SYSCALL_INSTRUCTION, Tracee};
+use crate::engine::stop::StoppedThread;
+use crate::engine::sys::ptrace::{Registers, get_registers, get_rseq_registration};
+use crate::engine::sys::{join_time, split_time};
+use crate::engine::tracer::Tracer;
+
+/// Restarts the call, unless a signal handler runs first.
+const ERESTARTNOHAND: i64 = -514;
+const ERESTART_RESTARTBLOCK: i64 = -516;
+const RESTART_SYSCALL: i64 = libc::SYS_restart_syscall;
+const INSTRUCTION_LENGTH: u64 = SYSCALL_INSTRUCTION.len() as u64;
+const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
+
+/// The calls that use a restart block, by the host's thread id. Once the kernel has restarted
+/// one, the registers no longer name it.
+#[derive(Default)]
+pub struct InterruptedCalls(FxHashMap<i32, InterruptedCall>);
+
+#[derive(Clone, Copy)]
+struct InterruptedCall {
+    number: i64,
+    return_address: u64,
+    arguments: [u64; 6],
+    /// In the program's monotonic clock. It is never before the call's real deadline.
+    deadline_ns: i64,
+}
+
+enum TimeoutArgument {
+    /// The index of a pointer to a `timespec`, and that of a pointer for the remaining time.
+    Timespec(usize, Option<usize>),
+    Milliseconds(usize),
+}
+
+/// Returns `None` for a call whose deadline is absolute, or that has none.
+fn find_relative_timeout(number: i64, arguments: &[u64; 6]) -> Option<TimeoutArgument> {
+    match number {
+        libc::SYS_nanosleep => Some(TimeoutArgument::Timespec(0, Some(1))),
+        libc::SYS_clock_nanosleep => Some(TimeoutArgument::Timespec(2, Some(3))),
+        libc::SYS_poll if arguments[2] as i32 >= 0 => Some(TimeoutArgument::Milliseconds(2)),
+        libc::SYS_futex if arguments[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT => {
+            Some(TimeoutArgument::Timespec(3, None))
+        }
+        _ => None,
+    }
+}
+
+/// Whether a call that a stop has ended with `EINTR` can be repeated. A wait for events with a
+/// timeout cannot: it would delay the program's timers, so it fails as after `SIGSTOP`.
+fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
+    use Sysno::*;
+    match Sysno::new(number as usize) {
+        Some(epoll_wait | epoll_pwait) => (arguments[3] as i32) < 0,
+        Some(epoll_pwait2) => arguments[3] == 0,
+        Some(rt_sigtimedwait) => arguments[2] == 0,
+        Some(read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4) => true,
+        Some(write | writev | sendto | sendmsg | sendmmsg | sendfile) => true,
+        _ => false,
+    }
+}
+
+impl InterruptedCalls {
+    /// Records the call of a thread that has just stopped, and adjusts the registers to resume with.
+    pub fn observe_thread(&mut self, tracee: &Tracee, thread: &mut StoppedThread, now_ns: i64) {
+        let registers = &mut thread.registers;
+        let arguments = registers.get_arguments();
+        let mut known = self.0.remove(&thread.host_tid).filter(|call| call.arguments == arguments);
+        // The kernel may have prepared the restart, without the thread having run since.
+        if registers.rax == RESTART_SYSCALL
+            && known.is_some_and(|call| call.return_address == registers.rip + INSTRUCTION_LENGTH)
+        {
+            registers.rip += INSTRUCTION_LENGTH;
+            (registers.orig_rax, registers.rax) = (RESTART_SYSCALL, ERESTART_RESTARTBLOCK);
+        }
+        known = known.filter(|call| {
+            registers.orig_rax == RESTART_SYSCALL && call.return_address == registers.rip
+        });
+        let number = known.map_or(registers.orig_rax, |call| call.number);
+        if registers.rax == -i64::from(libc::EINTR) && can_repeat_call(number, &arguments) {
+            registers.rax = ERESTARTNOHAND;
+        }
+        if registers.rax != ERESTART_RESTARTBLOCK || number < 0 || number == RESTART_SYSCALL {
+            return;
+        }
+        let read_deadline =
+            |address| Some(now_ns.saturating_add(join_time(tracee.read_value(address).ok()?)));
+        let known_deadline = known.map(|call| call.deadline_ns);
+        let deadline_ns = match find_relative_timeout(number, &arguments) {
+            None => return registers.rax = ERESTARTNOHAND,
+            Some(TimeoutArgument::Timespec(_, Some(index))) if arguments[index] != 0 => {
+                read_deadline(arguments[index])
+            }
+            Some(TimeoutArgument::Timespec(index, _)) => {
+                known_deadline.or_else(|| read_deadline(arguments[index]))
+            }
+            Some(TimeoutArgument::Milliseconds(index)) => known_deadline.or(Some(
+                now_ns + i64::from(arguments[index] as i32) * NANOSECONDS_PER_MILLISECOND,
+            )),
+        };
+        if let Some(deadline_ns) = deadline_ns {
+            self.0.insert(
+                thread.host_tid,
+                InterruptedCall { number, return_address: registers.rip, arguments, deadline_ns },
+            );
+        }
+    }
+
+    /// Returns the registers for the image, and the deadline of a call that needs a restart block.
+    pub fn export_call(&self, thread: &StoppedThread) -> (Registers, Option<i64>) {
+        let (mut registers, call) = (thread.registers, self.0.get(&thread.host_tid));
+        if let Some(call) = call {
+            registers.orig_rax = call.number;
+        } else if registers.rax == ERESTART_RESTARTBLOCK && registers.orig_rax >= 0 {
+            // A SIGSTOP has interrupted the call before, so its number is lost.
+            registers.rax = -i64::from(libc::EINTR);
+        }
+        (registers, call.map(|call| call.deadline_ns))
+    }
+
+    /// Gives the thread `host_tid` the restart block for the call in `registers`. If the call
+    /// completes instead, `registers` gets its result.
+    pub fn import_call(
+        &mut self,
+        tracer: &mut Tracer,
+        tracee: &Tracee,
+        host_tid: i32,
+        registers: &mut Registers,
+        [now_ns, deadline_ns]: [i64; 2],
+    ) -> Result<()> {
+        let (number, arguments) = (registers.orig_rax, registers.get_arguments());
+        let (mut shortened, remaining_ns) = (arguments, deadline_ns.saturating_sub(now_ns).max(0));
+        match find_relative_timeout(number, &arguments) {
+            Some(TimeoutArgument::Timespec(index, _)) => {
+                shortened[index] = CONTROL_END - 16;
+                tracee
+                    .memory
+                    .write_all_at(split_time(remaining_ns).as_bytes(), shortened[index])?;
+            }
+            Some(TimeoutArgument::Milliseconds(index)) => {
+                shortened[index] = (remaining_ns as u64)
+                    .div_ceil(NANOSECONDS_PER_MILLISECOND as u64)
+                    .min(i32::MAX as u64);
+            }
+            None => anyhow::bail!("system call {number} has no relative timeout"),
+        }
+        tracer.enter_call(host_tid, CONTROL_ADDRESS, Sysno::from(number as u32), shortened)?;
+        ptrace::interrupt(Pid::from_raw(host_tid))?;
+        tracer.step_to_system_call(host_tid)?;
+        registers.rax = get_registers(host_tid)?.rax;
+        self.0.insert(
+            host_tid,
+            InterruptedCall { number, return_address: registers.rip, arguments, deadline_ns },
+        );
+        tracer.step_to_signal_handling(host_tid)
+    }
+}
+
+/// A batch makes the kernel forget the active critical section, so its abort is applied here.
+pub fn abort_restartable_sequence(tracee: &Tracee, thread: &mut StoppedThread) -> Result<()> {
+    let registration = get_rseq_registration(thread.host_tid)?;
+    if registration.address == 0 {
+        return Ok(());
+    }
+    let [_, section_address]: [u64; 2] = tracee.read_value(registration.address)?;
+    if section_address != 0 {
+        let [_, start, length, abort_address]: [u64; 4] = tracee.read_value(section_address)?;
+        if thread.registers.rip.wrapping_sub(start) < length {
+            thread.registers.rip = abort_address;
+        }
+    }
+    Ok(())
+}

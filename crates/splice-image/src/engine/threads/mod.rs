@@ -1,0 +1,6 @@
+//! The kernel state of single threads.
+
+mod credentials;
+pub mod interrupted;
+pub mod scheduling;
+pub mod state;

@@ -1,0 +1,149 @@
+//! The stops of traced threads. A tracer belongs to the thread that created it.
+
+use std::io::ErrorKind;
+use std::marker::PhantomData;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::ptrace::{self, Options};
+use nix::unistd::Pid;
+use rustc_hash::FxHashMap;
+use syscalls::Sysno;
+
+use super::sys::ptrace::{get_registers, set_registers, wait_for_tracee};
+
+/// Stopped threads die with the tracer. They never run with the engine's registers, or after
+/// a release.
+pub const STOPPED_OPTIONS: Options =
+    Options::PTRACE_O_TRACESYSGOOD.union(Options::PTRACE_O_EXITKILL);
+/// A wait with a deadline yields the CPU for this long, and then sleeps between attempts.
+const SPIN_DURATION: Duration = Duration::from_micros(300);
+const POLL_INTERVAL: Duration = Duration::from_micros(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Exited,
+    /// The entry or the exit of a system call.
+    SystemCall,
+    /// The signal is about to be delivered.
+    Signal(i32),
+    Event {
+        event: i32,
+        signal: i32,
+    },
+}
+
+#[derive(Default)]
+pub struct Tracer {
+    /// Stops that were reported while waiting for another thread. Waiting for one thread alone
+    /// could block for good: a killed leader is reported only after its other threads are reaped.
+    pending_stops: FxHashMap<i32, Stop>,
+    _not_send: PhantomData<*const ()>,
+}
+
+impl Tracer {
+    /// Returns `None` only after `deadline`.
+    pub fn wait_until(&mut self, tid: i32, deadline: Option<Instant>) -> Result<Option<Stop>> {
+        let start = Instant::now();
+        loop {
+            if let Some(stop) = self.pending_stops.remove(&tid) {
+                return Ok(Some(stop));
+            }
+            match wait_for_tracee(deadline.is_none()) {
+                Ok(Some((stopped_tid, status))) => {
+                    self.pending_stops.insert(stopped_tid, decode_status(status));
+                }
+                Ok(None) if deadline.is_some_and(|deadline| Instant::now() > deadline) => {
+                    return Ok(None);
+                }
+                Ok(None) if start.elapsed() < SPIN_DURATION => std::thread::yield_now(),
+                Ok(None) => std::thread::sleep(POLL_INTERVAL),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error).with_context(|| format!("wait for thread {tid}")),
+            }
+        }
+    }
+
+    pub fn wait_for_stop(&mut self, tid: i32) -> Result<Stop> {
+        Ok(self.wait_until(tid, None)?.expect("a wait without a deadline returns a stop"))
+    }
+
+    /// Waits until the killed thread `tid` has exited, and passes it to its parent.
+    pub fn wait_for_exit(&mut self, tid: i32) -> Result<()> {
+        while self.wait_for_stop(tid)? != Stop::Exited {}
+        Ok(())
+    }
+
+    /// Resumes `tid` until it enters or leaves a system call.
+    pub fn step_to_system_call(&mut self, tid: i32) -> Result<()> {
+        loop {
+            ptrace::syscall(Pid::from_raw(tid), None)?;
+            match self.wait_for_stop(tid)? {
+                Stop::SystemCall => return Ok(()),
+                Stop::Event { .. } | Stop::Signal(libc::SIGSTOP) => {}
+                stop => bail!("thread {tid} reported {stop:?} during an injected system call"),
+            }
+        }
+    }
+
+    /// Moves `tid` from the exit of a system call to a stop in the kernel's signal handling.
+    /// Only from there does the kernel restart the interrupted call in restored registers.
+    pub fn step_to_signal_handling(&mut self, tid: i32) -> Result<()> {
+        ptrace::interrupt(Pid::from_raw(tid))?;
+        ptrace::cont(Pid::from_raw(tid), None)?;
+        let stop = self.wait_for_stop(tid)?;
+        ensure!(
+            matches!(stop, Stop::Event { .. }),
+            "thread {tid} reported {stop:?} for an interrupt"
+        );
+        Ok(())
+    }
+
+    /// Runs `tid` to the entry of `call`, through the `syscall` instruction at `address`.
+    /// This overwrites its registers, and its signals must be blocked.
+    pub fn enter_call(
+        &mut self,
+        tid: i32,
+        address: u64,
+        call: Sysno,
+        arguments: [u64; 6],
+    ) -> Result<()> {
+        let mut registers = get_registers(tid)?;
+        (registers.rip, registers.rax, registers.orig_rax) = (address, call.id().into(), -1);
+        registers.set_arguments(arguments);
+        set_registers(tid, registers)?;
+        self.step_to_system_call(tid)
+    }
+
+    /// Like [`Self::enter_call`], but completes the call, which must succeed.
+    pub fn inject_call(
+        &mut self,
+        tid: i32,
+        address: u64,
+        call: Sysno,
+        arguments: [u64; 6],
+    ) -> Result<()> {
+        self.enter_call(tid, address, call, arguments)?;
+        self.step_to_system_call(tid)?;
+        let result = get_registers(tid)?.rax;
+        self.step_to_signal_handling(tid)?;
+        check_call_result(call, result)
+    }
+}
+
+pub fn check_call_result(call: Sysno, result: i64) -> Result<()> {
+    match result {
+        -4095..0 => Err(std::io::Error::from_raw_os_error(-result as i32))
+            .with_context(|| format!("injected {call}")),
+        _ => Ok(()),
+    }
+}
+
+fn decode_status(status: i32) -> Stop {
+    match (status >> 16, libc::WSTOPSIG(status)) {
+        _ if !libc::WIFSTOPPED(status) => Stop::Exited,
+        (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::SystemCall,
+        (0, signal) => Stop::Signal(signal),
+        (event, signal) => Stop::Event { event, signal },
+    }
+}

@@ -1,0 +1,161 @@
+//! The source's view of the processes that the target has.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+
+use super::batch::Tracee;
+use super::files::FileCatalog;
+use super::memory::pages::send_pages;
+use super::memory::tracker::MemoryTracker;
+use super::parallel::map_in_parallel;
+use super::process_state::Registrations;
+use super::records::{Record, RecordWriter};
+use super::refusals::RefusalList;
+use super::stop::{StoppedProcess, StoppedTree};
+use super::tracer::Tracer;
+use super::tree::{Lineage, TreeUpdate};
+use parking_lot::Mutex;
+
+/// A process that is not a zombie.
+pub struct TrackedProcess {
+    pub tracee: Tracee,
+    memory: Mutex<MemoryTracker>,
+    registrations: Mutex<Registrations>,
+}
+
+#[derive(Default)]
+pub struct TrackedTree {
+    /// The lineage and the host's pid of each process, parents first.
+    members: Vec<(Lineage, i32)>,
+    pub processes: BTreeMap<i32, TrackedProcess>,
+    /// The id in the program's namespace of each thread, by the host's.
+    tids: BTreeMap<i32, i32>,
+}
+
+impl TrackedTree {
+    /// Starts tracking the new processes of `tree`, and returns the target's changes.
+    pub fn synchronize(
+        &mut self,
+        tracer: &mut Tracer,
+        tree: &StoppedTree,
+        files: &FileCatalog,
+    ) -> Result<TreeUpdate> {
+        let current = tree
+            .processes
+            .iter()
+            .map(|stopped| Ok((Lineage::read(stopped)?, stopped.process.host_pid)));
+        let current = current.collect::<Result<Vec<_>>>()?;
+        let mut update = TreeUpdate::default();
+        for member @ (lineage, _) in &self.members {
+            let has_same_memory = self
+                .processes
+                .get(&lineage.pid)
+                .is_none_or(|process| process.tracee.has_control_area());
+            if !current.contains(member)
+                || !has_same_memory
+                || update.removed_pids.contains(&lineage.parent_pid)
+            {
+                ensure!(
+                    lineage.parent_pid != 0,
+                    "the program executed another file or changed its group during the move"
+                );
+                update.removed_pids.insert(0, lineage.pid);
+                self.processes.remove(&lineage.pid);
+            }
+        }
+        self.members.retain(|(lineage, _)| !update.removed_pids.contains(&lineage.pid));
+        for (stopped, member @ (lineage, _)) in tree.processes.iter().zip(&current) {
+            if !self.members.contains(member) {
+                let executable = lineage
+                    .exit_status
+                    .is_none()
+                    .then(|| files.add_executable(&stopped.process))
+                    .transpose()?;
+                if executable.is_some() {
+                    self.processes.insert(lineage.pid, TrackedProcess::start(tracer, stopped)?);
+                }
+                update.added.push((*lineage, executable));
+                self.members.push(*member);
+            }
+        }
+        for stopped in tree.list_live() {
+            update.threads.push((stopped.process.pid, self.translate_tids(stopped)?));
+        }
+        Ok(update)
+    }
+
+    /// If the host reuses an id during the move, the target finds the thread's state undefined.
+    fn translate_tids(&mut self, stopped: &StoppedProcess) -> Result<Vec<i32>> {
+        let host_tids = stopped.threads.iter().map(|thread| thread.host_tid);
+        host_tids
+            .map(|host_tid| match self.tids.get(&host_tid) {
+                Some(tid) => Ok(*tid),
+                None => {
+                    let tid = stopped
+                        .process
+                        .read_fields(&format!("task/{host_tid}/status"))?
+                        .get_innermost_id("NSpid")?;
+                    Ok(*self.tids.entry(host_tid).or_insert(tid))
+                }
+            })
+            .collect()
+    }
+
+    pub fn get_tracee(&self, stopped: &StoppedProcess) -> Result<&Tracee> {
+        Ok(&self.processes.get(&stopped.process.pid).context("a process is not tracked")?.tracee)
+    }
+
+    /// The processes must be stopped.
+    pub fn send_registrations(&self, tracer: &mut Tracer, writer: &RecordWriter) -> Result<()> {
+        for (&pid, process) in &self.processes {
+            let registrations = Registrations::read(tracer, &process.tracee)?;
+            if std::mem::replace(&mut *process.registrations.lock(), registrations) != registrations
+            {
+                writer.send(&Record::Registrations { pid, registrations })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the memory's changes. With `refusals`, the processes are stopped and the copy is exact.
+    pub fn send_memory(
+        &self,
+        files: &FileCatalog,
+        writer: &RecordWriter,
+        refusals: Option<&RefusalList>,
+    ) -> Result<()> {
+        let results = map_in_parallel(
+            &Vec::from_iter(&self.processes),
+            |&(&pid, TrackedProcess { tracee, memory, .. })| {
+                let mut memory = memory.lock();
+                let changes = match refusals {
+                    Some(refusals) => {
+                        Some(memory.scan_stopped(&tracee.process, files, refusals)?)
+                    }
+                    None => memory.scan_running(tracee, files)?,
+                };
+                let Some((update, dirty)) = changes else { return Ok(()) };
+                writer.send(&Record::Layout { pid, update })?;
+                memory.unreadable = send_pages(tracee, &dirty, writer)?;
+                ensure!(
+                    refusals.is_none() || memory.unreadable.is_empty(),
+                    "the pages {:x?} of process {pid} are unreadable",
+                    memory.unreadable
+                );
+                Ok(())
+            },
+        );
+        results.into_iter().collect::<Result<()>>()?;
+        files.send_shared_memory(|pid| self.processes.get(&pid).map(|process| &process.tracee))
+    }
+}
+
+impl TrackedProcess {
+    fn start(tracer: &mut Tracer, stopped: &StoppedProcess) -> Result<Self> {
+        let tracee = Tracee::open(stopped.process.clone())?;
+        tracee.map_control_area(tracer)?;
+        let memory = MemoryTracker::create(tracer, &tracee)?.into();
+        Ok(Self { tracee, memory, registrations: Mutex::default() })
+    }
+}
