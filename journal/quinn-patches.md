@@ -57,6 +57,22 @@ A stream now starts with 32 KiB, the connection's base window, so a new connecti
 | A window of twice the stream's share of the connection's window | Five paused streams stopped near 200 KiB each, although memory was free, and an existing test failed. |
 | The same share as credit beyond the unread bytes, until unread input takes half of the connection's limit | Chosen. |
 
-The credit of all active streams adds up to about 1 MiB, so many streams that pause together cannot overshoot much. 40 paused streams leave another one
-running, whether they fill together or one after another. Two costs remain. A message above 32 KiB on a new stream of a fast connection takes one or two
-more round trips. Streams that were each fast alone, and then idle, keep their credit, and 16 of them can still fill the connection if all pause.
+The credit of all active streams adds up to about 1 MiB, so many streams that pause together cannot overshoot much. 100 paused streams leave credit for another
+one, whether they fill together or one after another. Two costs remain. A message above 32 KiB on a new stream of a fast connection takes one
+more round trip. Streams that were each fast alone, and then idle, keep their credit, and 16 of them can still fill the connection if all pause.
+
+Milliseconds until an upload on a new stream was acknowledged, in this order on one connection. The path had 50 ms, the client was aioquic, both gateways were
+debug builds, and the load average was 70. The versions alternated three times.
+
+| upload | 0.4.0 | with stream windows |
+|---|---|---|
+| 3 MB, on the new connection | 851, 826, 762 | 827, 783, 882 |
+| 20 kB | 57, 61, 60 | 56, 59, 56 |
+| 100 kB | 70, 70, 69 | 120, 123, 114 |
+| 400 kB | 152, 125, 131 | 213, 193, 207 |
+| 3 MB | 552, 559, 474 | 599, 621, 695 |
+
+## What stays outside quinn
+
+The packet key still scans frames, and turns a reset into a FIN. The limits on rate and memory need that scan before quinn accepts a packet, and the
+rewrite adds only a dozen lines to it. A patch would move that code, and not remove it.
