@@ -17,6 +17,7 @@ from websockets.sync.client import ClientConnection, connect
 from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
 from differential.driver import run_redis
 from sidecar_commands import build_python_command, wrap_in_sidecar
+from test_losses import wait_for_close_record
 
 TIMEOUT_S = 60
 service_numbers = itertools.count(1)
@@ -70,7 +71,13 @@ def test_forced_move_closes_only_the_blocking_connections(service: BlockingServi
     service.assert_move_refused("has lasted over 5 s")
     assert query_state(idle) == {"pid": source_pid, "departure_count": 0}
 
-    service.cluster.run_command("move", service.name, "--force")
+    address = hung.local_address
+    result = service.cluster.run_command("move", service.name, "--force")
+    assert (result.returncode, "2 clients that blocked" in result.stdout) == (3, True)
+    assert (
+        f"reset 2 clients of service {service.name}" in service.cluster.run_command("audit").stdout
+    )
+    assert wait_for_close_record(service.cluster, address)["reason"] == "takeover"
     state = query_state(idle)
     assert (state["pid"] != source_pid, state["departure_count"]) == (True, 1)
     with pytest.raises(ConnectionClosed, match="received 1012"):

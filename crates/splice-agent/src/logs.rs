@@ -27,6 +27,8 @@ const MAX_DROPPED_FRAGMENT_BYTES: usize = 64 << 10;
 const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How much of the log an exit report quotes.
 const TAIL_BYTES: usize = 400;
+/// How much of the log is searched for that quote, which omits stack traces.
+const SCANNED_TAIL_BYTES: usize = 16 << 10;
 
 /// Keeps a reader from seeing a rotation half done.
 static ROTATION_LOCK: Mutex<()> = Mutex::new(());
@@ -83,6 +85,23 @@ impl Logs {
     }
 }
 
+/// Returns the words of `text` outside its stack traces. Node, Java and Go print an error's message
+/// before its trace, which would push it out of the quote.
+fn list_message_words(text: &str) -> Vec<&str> {
+    let (mut words, mut is_in_frames, mut is_in_goroutine) = (Vec::new(), false, false);
+    for line in text.lines() {
+        let is_indented = line.starts_with(char::is_whitespace);
+        // Node prints an error's properties after its last frame.
+        is_in_frames = is_indented && (is_in_frames || line.trim_start().starts_with("at "));
+        is_in_goroutine = !line.is_empty()
+            && (is_in_goroutine || line.starts_with("goroutine ") && line.ends_with("]:"));
+        if !is_in_frames && !is_in_goroutine {
+            words.extend(line.split_whitespace());
+        }
+    }
+    words
+}
+
 /// The path of one instance's log.
 #[derive(Clone)]
 pub(crate) struct InstanceLog(PathBuf);
@@ -93,14 +112,16 @@ impl InstanceLog {
         File::options().create(true).append(true).open(&self.0)
     }
 
-    /// Returns the end of the log on one line, without the values of `environment`.
+    /// Returns the end of the log on one line, without stack frames and the values of `environment`.
     pub fn read_tail(&self, environment: &BTreeMap<String, String>) -> io::Result<String> {
         // The margin holds the start of a fragment that ends inside the tail.
         let mut bytes = Vec::new();
-        self.open_tail((TAIL_BYTES + FRAGMENT_BYTES) as u64)?.read_to_end(&mut bytes)?;
+        self.open_tail((SCANNED_TAIL_BYTES + FRAGMENT_BYTES) as u64)?.read_to_end(&mut bytes)?;
         let masked = mask_secrets(&bytes, environment.values());
-        let tail = String::from_utf8_lossy(&masked[masked.len().saturating_sub(TAIL_BYTES)..]);
-        Ok(tail.split_whitespace().collect::<Vec<_>>().join(" "))
+        let text =
+            String::from_utf8_lossy(&masked[masked.len().saturating_sub(SCANNED_TAIL_BYTES)..]);
+        let text = list_message_words(&text).join(" ");
+        Ok(text[text.ceil_char_boundary(text.len().saturating_sub(TAIL_BYTES))..].to_owned())
     }
 
     /// Rotates the log each time it exceeds its limit. It never returns.
@@ -161,6 +182,14 @@ mod tests {
     use std::io::Write;
 
     use super::*;
+
+    #[test]
+    fn quote_omits_stack_traces() {
+        let node = "Error: no database\n    at main (/app.js:1:7)\n    at run {\n  code: 1\n}\n\nNode.js v20\n";
+        assert_eq!(list_message_words(node).join(" "), "Error: no database } Node.js v20");
+        let go = "panic: no database\n\ngoroutine 1 [running]:\nmain.main()\n\t/main.go:4 +0x25\n";
+        assert_eq!(list_message_words(go).join(" "), "panic: no database");
+    }
 
     #[test]
     fn rotation_keeps_whole_lines_and_the_open_descriptor() {

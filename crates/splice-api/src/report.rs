@@ -72,6 +72,8 @@ pub enum InstanceReport {
         /// For how long the source has paused its clients, if it has.
         #[serde(default)]
         stall_us: Option<u64>,
+        #[serde(default)]
+        details: AbortDetails,
     },
     /// It holds the service at `epoch`. A promoted replica reports this once it has restored.
     Active { epoch: Epoch },
@@ -123,6 +125,19 @@ pub enum InstanceReport {
     /// The holder got SIGTERM and asks to be moved. It exits in `remaining_ms`, moved or not. It
     /// needs `InstanceView::accepts_termination_deadline`.
     TerminationStarted { remaining_ms: u64 },
+}
+
+/// What an aborted attempt has cost, and what it says about further ones.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct AbortDetails {
+    /// Clients that the source closed, because they blocked the forced attempt.
+    pub reset_connection_count: u64,
+    /// The target has refused the source's state.
+    pub is_target_refusal: bool,
+    /// The move was refused, and a forced one may restart the service without its state.
+    pub permits_takeover: bool,
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

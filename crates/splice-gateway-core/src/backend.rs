@@ -69,6 +69,9 @@ pub(crate) struct Backend<L> {
     /// The epoch of the holder to which the tunnel last switched, and when it did.
     switch: Option<(Epoch, Instant)>,
     holder_input_time: Option<Instant>,
+    /// Those of the previous tunnel's streams, until their clients are closed.
+    pub(crate) lost_annotations:
+        std::collections::BTreeMap<splice_proto::id::StreamId, splice_proto::tunnel::Annotations>,
     /// When the holder changed, and the source's freeze if known, until the target's first input.
     pending_stall: Option<(Instant, Option<Duration>)>,
     input_report_time: Option<Instant>,
@@ -138,6 +141,7 @@ impl<L: Copy> Backend<L> {
             traffic: WorkerTraffic::default(),
             switch: None,
             holder_input_time: None,
+            lost_annotations: Default::default(),
             pending_stall: None,
             input_report_time: None,
         }

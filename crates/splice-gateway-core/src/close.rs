@@ -39,7 +39,10 @@ pub struct CloseRecord {
     pub client_address: SocketAddr,
     pub service: Option<Arc<Service>>,
     pub scheme: Option<Scheme>,
+    /// The id within the gateway's tunnel.
     pub stream: Option<StreamId>,
+    /// The id that the service sees.
+    pub service_stream_id: Option<std::num::NonZeroU64>,
     pub offsets: Option<Offsets>,
     pub duration: Option<Duration>,
     pub backend: BackendStatus,
@@ -111,6 +114,7 @@ impl CloseRecord {
             service: None,
             scheme: None,
             stream: None,
+            service_stream_id: None,
             offsets: None,
             duration: None,
             backend: BackendStatus::default(),

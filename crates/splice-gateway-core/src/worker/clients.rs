@@ -206,12 +206,26 @@ impl<L: Copy> WorkerCore<L> {
         });
         if let Phase::Open(stream) = client.phase {
             record.stream = Some(stream.id);
+            let annotations = self.take_annotations(stream).unwrap_or_default();
+            record.service_stream_id = annotations.get_service_stream_id();
+            if annotations.is_interrupted() {
+                record.reason = AbortReason::Takeover.into();
+            }
             if let Some(tunnel) = self.get_tunnel(stream.tunnel) {
                 record.offsets = tunnel.offsets(stream.id);
                 tunnel.remove_stream(stream.id, reason.to_abort_reason());
             }
         }
         self.actions.push_back(Action::Record(Observation::ClientClosed(record)));
+    }
+
+    fn take_annotations(&mut self, stream: StreamKey) -> Option<splice_proto::tunnel::Annotations> {
+        let backend = self.backends.get_mut(stream.tunnel.service)?;
+        match backend.reset_count - stream.tunnel.reset_count {
+            0 => Some(backend.upstream.tunnel()?.get_annotations(stream.id)),
+            1 => backend.lost_annotations.remove(&stream.id),
+            _ => None,
+        }
     }
 
     /// Has the drivers reset every client. No link write is delayed afterwards, since this turn may

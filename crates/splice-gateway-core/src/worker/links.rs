@@ -169,8 +169,9 @@ impl<L: Copy> WorkerCore<L> {
                         self.close_link(link, LinkUser { service: key, id }, reason);
                     }
                 }
-                upstream::Action::Reset { reason, streams } => {
+                upstream::Action::Reset { reason, streams, annotations } => {
                     backend.record_reset(reason);
+                    backend.lost_annotations = annotations.into_iter().collect();
                     let event = ClientEvent::TunnelLost(reason);
                     self.actions.extend(streams.iter().map(|&(_, leg)| Action::Client(leg, event)));
                 }

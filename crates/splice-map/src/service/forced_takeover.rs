@@ -5,13 +5,15 @@
 //! fenced as in any takeover, and the target becomes the holder once that fence is confirmed.
 
 use serde::{Deserialize, Serialize};
-use splice_api::{Directive, MoveOutcome, MovePhase};
+use splice_api::{AbortDetails, Directive, MoveOutcome, MovePhase};
 use splice_proto::{
-    id::{Generation, InstanceId},
+    id::{Epoch, Generation, InstanceId},
     route::Placement,
 };
 
-use super::{MoveRecord, ServiceRecord};
+use super::{
+    DEFAULT_MAX_ATTEMPTS, MoveRecord, ServiceRecord, moves::AttemptFailure, refusals::TargetRefusal,
+};
 use crate::state::{Cluster, LossKind};
 
 /// Marks the target of a forced move that starts empty.
@@ -44,6 +46,38 @@ impl ServiceRecord {
             generation: Generation(self.last_generation.0 + 1),
             cause: cause.to_owned(),
         })
+    }
+
+    /// Records the `details` of the granted attempt of `epoch`, before `failure` ends it. If they
+    /// call for a takeover, that becomes the move's next attempt.
+    pub(super) fn apply_abort_details(
+        &mut self,
+        epoch: Epoch,
+        details: AbortDetails,
+        failure: &mut AttemptFailure,
+    ) -> Option<()> {
+        let target = self.route.pending.filter(|grant| grant.target.epoch == epoch)?.target;
+        let (source_id, cause) = (self.route.holder?.instance_id, failure.reason.clone());
+        let build = self.plan_target_build(self.get_active_move()?);
+        let is_same_build = build == self.revisions.running;
+        if details.is_target_refusal && target.instance_id != source_id {
+            let refusal =
+                TargetRefusal { cause: cause.clone(), revision_index: build.revision_index };
+            self.get_instance_mut(source_id)?.target_refusal = Some(refusal);
+        }
+        let record = self.find_move_by_epoch(epoch)?;
+        record.status.reset_connection_count += details.reset_connection_count;
+        // A holder that is about to stop may still become movable before its deadline.
+        if details.permits_takeover && record.request.force && record.departure.is_none() {
+            failure.is_retryable = true;
+            // Another host may accept what this target has refused.
+            if !(details.is_target_refusal && is_same_build && record.has_attempts_left()) {
+                record.takeover_request = Some(TakeoverRequest { source_id, cause });
+                record.request.max_attempts =
+                    Some(record.status.attempt_count + DEFAULT_MAX_ATTEMPTS);
+            }
+        }
+        Some(())
     }
 
     /// Fences the holder in favor of the ready `target`. Returns `None` if that is an ordinary target.

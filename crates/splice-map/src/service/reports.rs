@@ -39,7 +39,14 @@ impl ServiceRecord {
             InstanceReport::Released { epoch, statistics } => {
                 self.handle_released(instance_id, epoch, statistics, cluster);
             }
-            InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault, stall_us } => {
+            InstanceReport::Aborted {
+                epoch,
+                reason,
+                is_retryable,
+                is_service_fault,
+                stall_us,
+                details,
+            } => {
                 if self.is_holder(instance_id) {
                     if let Some(record) = self.find_move_by_epoch(epoch) {
                         let longest_us = &mut record.status.aborted_stall_us;
@@ -47,7 +54,10 @@ impl ServiceRecord {
                     }
                     let reason = truncate_reason(reason);
                     self.record_restore_failure(epoch, &reason, cluster);
-                    let failure = AttemptFailure { reason, is_retryable, is_service_fault };
+                    let mut failure = AttemptFailure { reason, is_retryable, is_service_fault };
+                    if cluster.is_version_5() {
+                        self.apply_abort_details(epoch, details, &mut failure);
+                    }
                     self.abort_grant(epoch, failure, cluster);
                 }
             }
@@ -270,7 +280,6 @@ impl ServiceRecord {
             return;
         }
         instance.may_be_active = true;
-        let build = instance.build;
         let (placement, host) = (instance.first_placement, instance.host.clone());
         if self.has_agent() {
             let failed_hosts = std::mem::take(&mut self.recovery.start_failure_hosts);
@@ -284,19 +293,7 @@ impl ServiceRecord {
         } else if self.route.holder.is_some() {
             self.grant_move(placement.epoch, cluster);
         } else {
-            self.route.holder = Some(placement);
-            self.revisions.running = build;
-            if self.get_open_trial().is_some() && cluster.is_version_4() {
-                self.trial.iter_mut().for_each(|trial| trial.started_at_ms = cluster.time_ms);
-            }
-            if self.holder_epoch == Epoch(0) {
-                // A deletion that expects a service without state must fail from now on.
-                (self.version, self.definition_version) = (cluster.version, None);
-            }
-            self.holder_epoch = placement.epoch;
-            self.spec.host = None;
-            self.recovery.failed_host = None;
-            self.recovery.generation_started_at_ms = cluster.time_ms;
+            self.start_generation(placement, cluster);
         }
     }
 

@@ -413,6 +413,7 @@ pub fn build_abort(grant: &Grant, is_retryable: bool) -> InstanceReport {
         is_retryable,
         is_service_fault: false,
         stall_us: None,
+        details: AbortDetails::default(),
     }
 }
 

@@ -137,3 +137,50 @@ fn target_of_a_forced_takeover_stops_with_a_lost_holder() {
     assert_ne!(fleet.get_holder("s0").instance_id, target.instance_id);
     assert_eq!((fleet.get_service("s0").generation.0, fleet.map.count_takeovers()), (2, 1));
 }
+
+/// Grants a move of `s0`, and has its source abort it with `details`.
+fn abort_move(fleet: &mut Fleet, force: bool, details: AbortDetails) -> splice_proto::id::MoveId {
+    let move_id = fleet.request_move(MoveRequest { force, ..build_move("s0") });
+    fleet.tick();
+    let target_id = fleet.get_service("s0").target.unwrap().instance_id;
+    fleet.report(target_id, InstanceReport::Ready { pid: 1 });
+    let mut report =
+        build_abort(&fleet.get_instance_view(target_id).route.unwrap().pending.unwrap(), false);
+    if let InstanceReport::Aborted { details: own, .. } = &mut report {
+        *own = details;
+    }
+    let holder_id = fleet.get_holder("s0").instance_id;
+    // A source repeats its reports.
+    (0..2).for_each(|_| fleet.report(holder_id, report.clone()));
+    fleet.run_until_idle();
+    move_id
+}
+
+#[test]
+fn refusal_at_the_source_becomes_a_takeover_only_if_forced_and_permitted() {
+    for (force, permits_takeover) in [(true, true), (true, false), (false, true)] {
+        let mut fleet = Fleet::with_service();
+        let details =
+            AbortDetails { permits_takeover, reset_connection_count: 2, ..Default::default() };
+        let move_id = abort_move(&mut fleet, force, details);
+        let (record, is_expected) = (fleet.get_move(move_id), force && permits_takeover);
+        assert_eq!((record.is_state_lost, record.reset_connection_count), (is_expected, 2));
+        assert_eq!(fleet.map.count_takeovers(), u64::from(is_expected));
+        assert_eq!(fleet.map.list_losses().len(), 1 + usize::from(is_expected));
+    }
+}
+
+#[test]
+fn refusal_of_a_target_is_shown_until_a_move_succeeds() {
+    let details =
+        AbortDetails { is_target_refusal: true, permits_takeover: true, ..Default::default() };
+    let mut fleet = Fleet::with_service();
+    abort_move(&mut fleet, false, details);
+    fleet.run_for(60_000);
+    assert_eq!(list_refusal_flags(&mut fleet), [true; 3]);
+    // The forced move's second target accepts the state.
+    let move_id = abort_move(&mut fleet, true, details);
+    let record = fleet.get_move(move_id);
+    assert_eq!((record.outcome, record.is_state_lost), (Some(MoveOutcome::Completed), false));
+    assert_eq!(list_refusal_flags(&mut fleet), [false; 3]);
+}

@@ -858,6 +858,7 @@ fn program_that_failed_to_restore_the_state_is_no_replica() {
     fleet.report(
         holder_id,
         InstanceReport::Aborted {
+            details: AbortDetails::default(),
             epoch,
             reason,
             is_retryable: false,

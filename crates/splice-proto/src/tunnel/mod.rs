@@ -1,5 +1,6 @@
 //! All streams between one gateway and one service, as a resumable log in each direction.
 
+mod annotations;
 mod backlog;
 mod buffer_runs;
 mod changes;
@@ -23,6 +24,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use annotations::Annotations;
 pub use checkpoint::CheckpointError;
 pub(crate) use checkpoint::take_decoded;
 pub use connection::{CONNECTION_BATCH_EVENT_COUNT, MAX_CLOSE_REASON_BYTES, PausedEvents};

@@ -135,6 +135,7 @@ impl<T> Tunnel<T> {
             StreamFrame::Credit(0) if data == RESUME_REQUEST => {
                 Event::ResumeRequested { stream: id }
             }
+            StreamFrame::Credit(0) if stream.annotations.apply_payload(data) => return None,
             StreamFrame::Credit(amount) => {
                 stream.send_credit = stream.send_credit.saturating_add(amount);
                 if std::mem::take(&mut stream.is_blocked) {

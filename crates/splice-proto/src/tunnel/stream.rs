@@ -40,6 +40,8 @@ pub(super) struct Stream<T> {
     pub window: Window,
     #[serde(skip)]
     pub connection: Option<Box<ConnectionState>>,
+    #[serde(skip)]
+    pub annotations: super::annotations::Annotations,
 }
 
 /// Which directions of a stream exist, and whether they carry bytes.
@@ -79,6 +81,7 @@ impl<T> Stream<T> {
             receive_offset: 0,
             window,
             connection: None,
+            annotations: Default::default(),
         }
     }
 
@@ -97,6 +100,7 @@ impl<T> Stream<T> {
             receive_offset: self.receive_offset,
             window: self.window,
             connection: None,
+            annotations: Default::default(),
         }
     }
 

@@ -111,6 +111,11 @@ impl Writer {
         }
     }
 
+    /// The frame leaves with the next output, which is at the latest an acknowledgement.
+    pub fn send_lazy_frame(&mut self, stream: StreamId, frame: StreamFrame, payload: &[u8]) {
+        self.append_frame(Frame::Stream(stream, frame), payload);
+    }
+
     pub fn send_delayed_frame(&mut self, stream: StreamId, frame: StreamFrame) {
         self.append_frame(Frame::Stream(stream, frame), &[]);
         self.schedule_flush(self.now + CREDIT_DELAY);

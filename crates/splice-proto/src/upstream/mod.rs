@@ -75,7 +75,11 @@ pub enum Action<T> {
     /// A tunnel was created, so waiting clients can open streams.
     Ready,
     /// The tunnel is lost: reset these streams' clients. Stream ids start again in the next one.
-    Reset { reason: AbortReason, streams: Vec<(StreamId, T)> },
+    Reset {
+        reason: AbortReason,
+        streams: Vec<(StreamId, T)>,
+        annotations: Vec<(StreamId, crate::tunnel::Annotations)>,
+    },
     /// The holder changed. `freeze_duration` is known if the source's release arrived first.
     Moved { epoch: Epoch, freeze_duration: Option<Duration> },
     /// The service has finished in `generation`. Report that to control until it deletes the service.
@@ -399,7 +403,8 @@ impl<T> Upstream<T> {
             self.close_link(link, close_reason, now);
         }
         if let Some(tunnel) = self.tunnel.take() {
-            self.actions.push_back(Action::Reset { reason, streams: tunnel.into_contexts() });
+            let (annotations, streams) = (tunnel.list_annotations(), tunnel.into_contexts());
+            self.actions.push_back(Action::Reset { reason, streams, annotations });
         }
     }
 }

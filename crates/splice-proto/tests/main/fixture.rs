@@ -247,7 +247,7 @@ impl Fixture {
                 upstream::Action::Close { link, .. } => {
                     self.cut_links(|it| it.gateway_link == link)
                 }
-                upstream::Action::Reset { reason, streams } => {
+                upstream::Action::Reset { reason, streams, .. } => {
                     self.at_gateway.aborted.extend(streams.iter().map(|(id, ())| (*id, reason)));
                 }
                 _ => {}

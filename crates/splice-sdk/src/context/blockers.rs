@@ -1,11 +1,10 @@
 //! Work that keeps a service from moving.
 
-use std::{
-    sync::{Mutex, MutexGuard},
-    time::{Duration, Instant},
-};
+use std::sync::LazyLock;
 
-use splice_proto::frame::AbortReason;
+use splice_api::AbortDetails;
+use splice_proto::{frame::AbortReason, holder::MoveFailure};
+use tokio::sync::watch;
 
 use super::{Context, ending::CLOSE_RESTART, table::Framing};
 use crate::StreamId;
@@ -17,21 +16,18 @@ use crate::StreamId;
 pub struct MoveRefusal(pub String);
 
 const MAX_CAUSE_BYTES: usize = 512;
-/// The source cannot tell when the cause of a target's refusal has ended.
-const TARGET_REFUSAL_LISTING_DURATION: Duration = Duration::from_secs(30);
 
-/// Returns the cause that the control thread's heartbeats carry, which is empty if there is none.
+/// The cause that the control thread's heartbeats carry, which is empty if there is none.
 /// A process runs one instance, so it is global.
-pub(crate) fn lock_reported_blocker() -> MutexGuard<'static, String> {
-    static CAUSE: Mutex<String> = Mutex::new(String::new());
-    CAUSE.lock().expect("no code panics with the lock")
-}
+pub(crate) static REPORTED_BLOCKER: LazyLock<watch::Sender<String>> =
+    LazyLock::new(Default::default);
 
 #[derive(Default)]
 pub(crate) struct Blockers {
-    cause: Option<String>,
-    /// With the end of its listing.
-    target_refusal: Option<(String, Instant)>,
+    /// The current attempt's target has refused the state.
+    pub(crate) is_target_refusal: bool,
+    /// The streams that `interrupt_stream` has ended since the last report of an attempt.
+    pub(crate) interrupted_count: u64,
     pub(crate) is_move_forced: bool,
     /// The service has called `extend_prepare` since the source last checked its progress.
     pub(crate) is_prepare_extended: bool,
@@ -40,9 +36,14 @@ pub(crate) struct Blockers {
 }
 
 impl Context {
-    /// Shows `cause` in the cluster's status as the reason that a move would be refused now.
+    /// Shows `cause` in the cluster's status and in dry runs as the reason that a move would be refused now.
     pub fn set_move_blocker(&mut self, cause: Option<&str>) {
-        self.blockers.cause = cause.map(truncate_cause);
+        let cause = cause.map(truncate_cause).unwrap_or_default();
+        REPORTED_BLOCKER.send_if_modified(|current| {
+            let is_changed = *current != cause;
+            *current = cause;
+            is_changed
+        });
     }
 
     /// Returns whether the current move has `--force`, or follows SIGTERM. The service should then
@@ -54,12 +55,21 @@ impl Context {
     /// Ends a stream that blocks a forced move, so that its client knows to retry. A WebSocket gets
     /// status 1012, and an unanswered request status 503. Any other stream is reset.
     pub fn interrupt_stream(&mut self, stream: StreamId) {
-        match self.find_stream(stream).map(|(state, _)| &state.framing) {
-            Some(Framing::WebSocket { .. } | Framing::Unanswered(_)) => {
+        let Some((state, tunnel)) = self.find_stream(stream) else {
+            return self.abort_by_number(stream.0, AbortReason::Service(0));
+        };
+        // A stream that the service has finished loses nothing.
+        let is_loss = state.is_sending || matches!(state.framing, Framing::Unanswered(_));
+        if is_loss {
+            tunnel.announce_interruption(state.leg.stream);
+        }
+        match state.framing {
+            Framing::WebSocket { .. } | Framing::Unanswered(_) => {
                 self.close_websocket(stream, CLOSE_RESTART, "the service is moving");
             }
             _ => self.abort_by_number(stream.0, AbortReason::Service(0)),
         }
+        self.blockers.interrupted_count += u64::from(is_loss);
     }
 
     /// Restarts the 5 s within which [`poll_prepare`](crate::Service::poll_prepare) must be ready
@@ -79,16 +89,17 @@ impl Context {
         self.blockers.is_pause_next
     }
 
-    pub(crate) fn record_target_refusal(&mut self, cause: &str) {
-        self.blockers.target_refusal =
-            Some((truncate_cause(cause), self.now + TARGET_REFUSAL_LISTING_DURATION));
-    }
-
-    pub(crate) fn report_move_blocker(&self) {
-        let refusal =
-            self.blockers.target_refusal.as_ref().filter(|(_, end_time)| self.now < *end_time);
-        let cause = self.blockers.cause.as_ref().or(refusal.map(|(cause, _)| cause));
-        *lock_reported_blocker() = cause.cloned().unwrap_or_default();
+    /// Returns what control needs to know of the attempt that `failure` has ended.
+    pub(crate) fn take_abort_details(&mut self, failure: &MoveFailure) -> AbortDetails {
+        let is_finishing = self.is_finishing();
+        let (blockers, options) = (&mut self.blockers, &self.options);
+        AbortDetails {
+            reset_connection_count: std::mem::take(&mut blockers.interrupted_count),
+            is_target_refusal: std::mem::take(&mut blockers.is_target_refusal),
+            permits_takeover: matches!(failure, MoveFailure::Refused(_))
+                && (options.restarts_if_forced || options.move_refusal.is_some())
+                && !is_finishing,
+        }
     }
 }
 

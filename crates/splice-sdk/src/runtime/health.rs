@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    context::blockers::lock_reported_blocker,
+    context::blockers::REPORTED_BLOCKER,
     error_counts::{ErrorCount, FAILED_CONNECTIONS, FAILED_REQUESTS},
 };
 
@@ -48,7 +48,7 @@ impl HealthCheck {
         let client = client.with_heartbeat_retries().with_timeout(2 * HEARTBEAT_INTERVAL);
         // Intervals are counted, not timed, so that a paused process does not resume as hung.
         let (mut unresponsive_ms, mut has_reported_failure) = (0, false);
-        let mut has_reported_blocker = false;
+        let (mut blocker, mut has_reported_blocker) = (REPORTED_BLOCKER.subscribe(), false);
         loop {
             self.is_pending.store(true, Ordering::Relaxed);
             if waker.wake().is_err() {
@@ -56,7 +56,7 @@ impl HealthCheck {
             }
             let interval = sleep(HEARTBEAT_INTERVAL);
             has_reported_failure |= unresponsive_ms > 0;
-            let move_blocker = lock_reported_blocker().clone();
+            let move_blocker = blocker.borrow_and_update().clone();
             let is_blocked = !move_blocker.is_empty();
             has_reported_blocker |= is_blocked;
             let [failed_connection_count, failed_request_count] =
@@ -84,7 +84,10 @@ impl HealthCheck {
                 false => 0,
             };
             if unresponsive_ms == 0 && !has_reported_failure {
-                let _ = timeout(IDLE_CHECK_PAUSE, should_send.wait_for(|&is_set| is_set)).await;
+                tokio::select! {
+                    _ = timeout(IDLE_CHECK_PAUSE, should_send.wait_for(|&is_set| is_set)) => {}
+                    _ = blocker.changed() => {}
+                }
             }
         }
     }

@@ -63,6 +63,12 @@ define_layouts! {
         ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
     }
 
+    struct AbortDetails {
+        reset_connection_count: u64,
+        is_target_refusal: bool,
+        permits_takeover: bool,
+    }
+
     enum InstanceReport {
         Ready {
             pid: u32,
@@ -80,6 +86,8 @@ define_layouts! {
             is_service_fault: bool,
             #[serde(with = "As::<crate::Since4>")]
             stall_us: Option<u64>,
+            #[serde(with = "As::<crate::Since5<Stored>>")]
+            details: AbortDetails,
         },
         Active {
             epoch: Epoch,
