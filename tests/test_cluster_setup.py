@@ -131,6 +131,23 @@ def test_repeated_commands_update_only_unedited_operator_files(tmp_path: Path) -
     assert {file: file.read_text() for file in files} == edits
 
 
+@pytest.mark.parametrize(
+    ("setting", "expected"),
+    [
+        ("gateway.buffer_mb=512", "buffer_mb"),
+        ("agent.failure_domain=rack one", "rack one"),
+        ("control.election_timeout_ms=1", "election_timeout_ms"),
+    ],
+)
+def test_init_writes_nothing_for_a_setting_that_a_node_refuses(
+    tmp_path: Path, setting: str, expected: str
+) -> None:
+    result = run_splice("init", f"--directory={tmp_path}", f"--set={setting}", check=False)
+    assert result.returncode == 1
+    assert expected in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
 def test_init_adds_a_control_node_to_an_operator_file_without_a_copy(tmp_path: Path) -> None:
     run_splice("init", f"--directory={tmp_path}", "--control=127.8.1.1")
     (tmp_path / "operator/operator.toml.generated").unlink()

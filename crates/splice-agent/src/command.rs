@@ -33,10 +33,7 @@ fn load_and_run(
     AgentArguments { node: arguments, stop_instances, timeout_s }: AgentArguments,
 ) -> Result<()> {
     let config: Config = splice_node::load_config(&arguments.config)?;
-    ensure!(!config.control_addresses.is_empty(), "control_addresses is empty");
-    if let Some(domain) = &config.failure_domain {
-        splice_api::validate_name("failure domain", domain)?;
-    }
+    config.validate()?;
     let credentials = Credentials::load(&config.credentials)?;
     let identity = credentials.identity();
     ensure!(identity.role() == Role::Agent, "certificate_file names {identity}, expected an agent");

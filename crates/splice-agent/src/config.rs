@@ -53,6 +53,15 @@ pub struct Config {
 }
 
 impl Config {
+    /// Checks the values that their types do not.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
+        if let Some(domain) = &self.failure_domain {
+            splice_api::validate_name("failure domain", domain)?;
+        }
+        Ok(())
+    }
+
     /// Creates a configuration in which every other field has its default.
     pub fn new(
         control_addresses: Vec<SocketAddr>,

@@ -6,6 +6,7 @@ use std::{io::Write, process::ExitCode};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
+use splice_init::topology::Role;
 
 use crate::operator::{
     GatewayCommand, OperatorCommand, OperatorOptions, Output, run_operator_command,
@@ -114,7 +115,7 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         Command::Demo(arguments) => splice_bench::command::run_demo(arguments),
         #[cfg(feature = "tools")]
         Command::Dev(arguments) => splice_lab::command::run_dev(arguments),
-        Command::Init(arguments) => splice_init::command::run_init(arguments),
+        Command::Init(arguments) => splice_init::command::run_init(arguments, validate_config),
         Command::RotateCa(arguments) => splice_init::rotation::run_rotation(arguments),
         #[cfg(feature = "tools")]
         Command::Lab(command) => splice_lab::command::run_lab(command),
@@ -150,6 +151,14 @@ fn print_completions(shell: Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut build_parser(), "splice", &mut script);
     operator::write_stdout(&script)
+}
+
+fn validate_config(role: Role, config: toml::Table) -> anyhow::Result<()> {
+    match role {
+        Role::Control => config.try_into::<splice_control::Config>()?.validate(),
+        Role::Gateway => config.try_into::<splice_gateway::Config>()?.validate(),
+        Role::Agent => config.try_into::<splice_agent::Config>()?.validate(),
+    }
 }
 
 #[cfg(test)]

@@ -101,7 +101,8 @@ impl Config {
         self.advertised_address.unwrap_or(self.listen_address)
     }
 
-    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+    /// Checks the values that their types do not.
+    pub fn validate(&self) -> anyhow::Result<()> {
         let address = self.get_advertised_address();
         ensure!(
             !address.ip().is_unspecified() && address.port() != 0,

@@ -2,11 +2,12 @@
 
 use std::{net::IpAddr, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::{
     cluster::{Purpose, initialize_cluster},
     layout,
+    node_config::generate_config,
     setting::SettingArguments,
     topology::{NodeSpec, Role, Topology},
 };
@@ -38,9 +39,21 @@ pub struct InitArguments {
 }
 
 /// Creates a cluster's files, and prints the command that runs each new node.
-pub fn run_init(arguments: InitArguments) -> Result<()> {
+///
+/// `validate_config` fails for a file that a node of that role would refuse.
+pub fn run_init(
+    arguments: InitArguments,
+    validate_config: fn(Role, toml::Table) -> Result<()>,
+) -> Result<()> {
     let mut topology = arguments.load_topology()?;
     topology.apply_settings(&arguments.overrides.settings)?;
+    topology.validate()?;
+    let control_addresses = topology.list_control_addresses();
+    for node in &topology.nodes {
+        let config = generate_config(node, &control_addresses, Purpose::Deployment)?;
+        validate_config(node.role, config)
+            .with_context(|| format!("the configuration of {} is invalid", node.name))?;
+    }
     let directory = &arguments.directory;
     let nodes = initialize_cluster(directory, &topology, Purpose::Deployment)?;
 
