@@ -271,11 +271,35 @@ BUGS = [
     ),
     Bug(
         "drop the replica of a dead holder at an admission",
-        "splice-map/src/service/replica/query.rs",
-        ".as_mut().filter(|it| it.state == ReplicaState::InSync)",
-        ".as_mut().filter(|it| it.state == ReplicaState::InSync && !IS_ENABLED)",
+        "splice-map/src/service/moves.rs",
+        "if !can_keep_replica {",
+        "if IS_ENABLED { self.drop_replica(); } else if !can_keep_replica {",
         "P9",
         ("--replicas",),
+    ),
+    Bug(
+        "ping no gateway while the release waits for the replica",
+        "splice-proto/src/holder/replica.rs",
+        "self.select_links(|_| true)",
+        "self.select_links(|link| !(IS_ENABLED && link.is_finished))",
+        "P[79]",
+        ("--replicas", "--move-faults", "--isolated-hosts"),
+    ),
+    Bug(
+        "drop the replica of a holder that reaches no gateway",
+        "splice-sdk/src/instance/replica_query.rs",
+        "if !is_replica && responder.can_defer {",
+        "if !is_replica && responder.can_defer && !IS_ENABLED {",
+        "P9",
+        ("--replicas", "--move-faults", "--isolated-hosts"),
+    ),
+    Bug(
+        "reuse a relayed part that has changed",
+        "splice-sdk/src/transfer/relayed_parts.rs",
+        "digest == self.compute_digest(part)",
+        "digest == self.compute_digest(part) || IS_ENABLED",
+        "P[29]",
+        ("--replicas", "--move-faults"),
     ),
     # 7: fences cover the replica.
     Bug(

@@ -85,7 +85,7 @@ def connect_when_listening(address: tuple[str, int]) -> socket.socket:
 
 
 def list_descendants(pid: int) -> list[int]:
-    children = []
+    children: list[int] = []
     for path in Path(f"/proc/{pid}/task").glob("*/children"):
         with contextlib.suppress(OSError):
             children += map(int, path.read_text().split())

@@ -1,10 +1,11 @@
-"""P9: a host is killed at each step of a replicated service's move, which must cost nothing."""
+"""P9: a host is killed or isolated at each step of a replicated move, which must cost nothing."""
 
 import contextlib
 import itertools
 import signal
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,6 +24,8 @@ from sidecar_commands import LANGUAGES, build_node_command, build_python_command
 STEPS = ["start", "list_parts", "restore_part", "drain", "freeze", "restore", "activate", "stop"]
 ROLES = ["source", "target", "replica", "next_replica"]
 QUICK_CELLS = [("freeze", "replica"), ("restore", "next_replica")]
+
+QUICK_ISOLATION_CELLS = [("restore", "replica"), ("activate", "target")]
 
 
 class PartsService(RecordedService):
@@ -71,9 +74,8 @@ class PartsService(RecordedService):
 
         return wait_until(read_protected_route, "the end of the move and a replica in sync")
 
-    @contextlib.contextmanager
-    def kill_host_in_move(self, step: str, role: str) -> Iterator[None]:
-        """Kill the host of `role` at the breakpoint `step`, and restart it after the context."""
+    def move_to_breakpoint(self, step: str, role: str) -> str:
+        """Start a move, wait for the breakpoint `step`, and return the host of `role`."""
         route, old_pids = self.wait_for_protection(), self.list_pids("start")
         hosts = {"source": route["holder"]["host"], "replica": route["replicas"][0]["host"]}
         self.arm_breakpoint(step)
@@ -84,8 +86,24 @@ class PartsService(RecordedService):
         hosts["target"] = (route["target"] or route["holder"])["host"]
         new_hosts = {self.find_host(pid) for pid in self.list_pids("start") - old_pids}
         hosts["next_replica"] = next(it for it in new_hosts if it and it != hosts["target"])
-        pids = [pid for pid in self.list_pids("start") if self.find_host(pid) == hosts[role]]
-        agent = self.lab.get_node(hosts[role])
+        return str(hosts[role])
+
+    @contextlib.contextmanager
+    def isolate_host_in_move(self, step: str, role: str) -> Iterator[None]:
+        """From the breakpoint `step` on, leave the host of `role` only its path to control."""
+        host = self.move_to_breakpoint(step, role)
+        peers = ["gateway", *(agent.name for agent in self.lab.agents if agent.name != host)]
+        self.lab.add_partition(f"--from={host}", f"--to={','.join(peers)}")
+        self.release_breakpoint(step)
+        yield
+        self.lab.heal_partitions()
+
+    @contextlib.contextmanager
+    def kill_host_in_move(self, step: str, role: str) -> Iterator[None]:
+        """Kill the host of `role` at the breakpoint `step`, and restart it after the context."""
+        host = self.move_to_breakpoint(step, role)
+        pids = [pid for pid in self.list_pids("start") if self.find_host(pid) == host]
+        agent = self.lab.get_node(host)
         agent.kill()
         for pid in pids:
             signal_group(pid, signal.SIGKILL)
@@ -108,6 +126,29 @@ def test_replicated_service_survives_a_host_kill_in_a_move(
         service = PartsService(lab, "python")
         with run_checked_load(service) as load:
             with service.kill_host_in_move(step, role):
+                load.wait_for_progress()
+            service.wait_for_protection()
+            load.wait_for_progress()
+        check_nodes_running(lab)
+
+
+@pytest.mark.parametrize(
+    ("step", "role"),
+    [
+        pytest.param(*cell, marks=[] if cell in QUICK_ISOLATION_CELLS else pytest.mark.full_matrix)
+        for cell in itertools.product(STEPS, ROLES)
+    ],
+)
+def test_replicated_service_survives_a_host_that_keeps_only_control_in_a_move(
+    step: str, role: str, tmp_path: Path
+) -> None:
+    with run_lab(tmp_path, *LAB_OPTIONS) as lab:
+        service = PartsService(lab, "python")
+        with run_checked_load(service) as load:
+            with service.isolate_host_in_move(step, role):
+                load.wait_for_progress()
+                # The first replies may precede the release.
+                time.sleep(2)
                 load.wait_for_progress()
             service.wait_for_protection()
             load.wait_for_progress()

@@ -1,28 +1,31 @@
-"""A stall of the private network deposes no holder that reaches control.
+"""A holder that serves clients must not lose its service to a replica that reaches only control.
 
-In the simulator's first two seeds, the holder acknowledges control's query over 75 ms after its replica.
-In the third, its host's outage has ended 2 s before the failover.
+The holder's host is cut off from control while the replica's host becomes isolated, as one lost
+segment would delay it. In the control case the holder answers at once.
 """
 
-import os
-import subprocess
-from pathlib import Path
+import time
 
-from harness import report_result
+from known_support import LISTEN_OPTION, Outcome, connect_ledger, run_cases
+from support import run_lab
 
-SIMULATOR = Path(os.environ["SPLICE_BINARY"]).with_name("splice-sim")
-LATE_MESSAGE = "a delay deposed a holder that reaches control"
-CASES = [
-    (["--seed=3076"], LATE_MESSAGE),
-    (["--seed=3621"], LATE_MESSAGE),
-    (["--seed=40030154", "--move-faults"], "the holder was heard within its timeout"),
-]
+DELAY_S = 2
 
-deposed_count = 0
-for options, message in CASES:
-    command = [str(SIMULATOR), "--replicas", *options]
-    result = subprocess.run(command, capture_output=True, text=True)
-    is_deposed = message in result.stderr
-    assert is_deposed or result.returncode == 0, result.stderr
-    deposed_count += is_deposed
-report_result(deposed_count == 0, f"expected no failover; observed {deposed_count=}")
+
+def run_case(name):
+    with run_lab() as cluster:
+        service = cluster.create_service("ledger", LISTEN_OPTION, "--replicas=1")
+        holder_host, replica_host = service["holder"]["host"], service["replicas"][0]["host"]
+        assert connect_ledger(cluster).verify_request()
+        if name == "late":
+            cluster.run_lab_command("partition", f"--from={holder_host}", "--to=control")
+        peers = f"--to=gateway,{holder_host}"
+        cluster.run_lab_command("partition", f"--from={replica_host}", peers)
+        time.sleep(DELAY_S)
+        is_deposed = (
+            cluster.run_command("service", "get", "ledger")["holder"]["host"] != holder_host
+        )
+        return Outcome(not is_deposed, f"deposed_count={int(is_deposed)}")
+
+
+run_cases(run_case, ["prompt"], ["late"], "no failover")

@@ -175,7 +175,7 @@ mod tests {
     fn host_that_keeps_only_control_during_a_move_never_keeps_the_service() {
         let options = Options { has_replicas: true, has_move_faults: true, ..Options::default() };
         let options = Options { has_isolated_hosts: true, ..options };
-        let coverage = run_seeds(0..100, options).expect("seed failed");
+        let coverage = run_seeds(0..150, options).expect("seed failed");
         for name in [
             "host failures before a grant",
             "host failures during a grant",
