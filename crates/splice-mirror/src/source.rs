@@ -92,6 +92,11 @@ impl MirrorSource {
         Ok(())
     }
 
+    /// Returns whether the last round found no entry.
+    pub fn is_empty(&self) -> bool {
+        self.nodes.len() == 1
+    }
+
     /// Returns a number for the target's file at the relative `path`, if that is the copy of
     /// `inode`. Descriptors of the target's file stay valid while the number does not change.
     pub fn get_file_id(&self, path: &Path, inode: u64) -> Option<u64> {

@@ -6,7 +6,6 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink},
     path::{Component, Path, PathBuf},
-    thread::{self, JoinHandle},
 };
 
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
@@ -42,19 +41,16 @@ impl MirrorTarget {
         self.apply_change(&path, change).map_err(|error| MirrorError::Io { path, error })
     }
 
-    /// Keeps the files, and makes them durable on a thread of its own.
-    pub fn commit(mut self) -> io::Result<JoinHandle<io::Result<()>>> {
-        let (root, paths) = (self.root.clone(), std::mem::take(&mut self.created_paths));
-        thread::Builder::new().name("mirror-sync".into()).spawn(move || {
-            let sync_entry = |path: PathBuf| match path.symlink_metadata()? {
-                metadata if metadata.is_file() || metadata.is_dir() => File::open(path)?.sync_all(),
-                _ => Ok(()),
-            };
-            let full_paths = paths.iter().map(|path| root.join(path));
-            // The program runs again, so it may have renamed any file.
-            (full_paths.chain([root.clone()]).try_for_each(sync_entry))
-                .or_else(|_| Ok(rustix::fs::syncfs(File::open(&root)?)?))
-        })
+    /// Keeps the files, and returns once they are durable. The program may run meanwhile.
+    pub fn commit(mut self) -> io::Result<()> {
+        let sync_entry = |path: PathBuf| match path.symlink_metadata()? {
+            metadata if metadata.is_file() || metadata.is_dir() => File::open(path)?.sync_all(),
+            _ => Ok(()),
+        };
+        let paths = std::mem::take(&mut self.created_paths).into_iter().chain([PathBuf::new()]);
+        // The program may have renamed any file by now.
+        (paths.map(|path| self.root.join(path)).try_for_each(sync_entry))
+            .or_else(|_| Ok(rustix::fs::syncfs(File::open(&self.root)?)?))
     }
 
     fn apply_change(&mut self, path: &Path, change: Change) -> io::Result<()> {

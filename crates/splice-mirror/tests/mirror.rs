@@ -154,7 +154,7 @@ fn only_a_commit_keeps_the_copy() {
         fixture.copy_round();
         let path = fixture.get_path(1, "a");
         match is_committed {
-            true => drop(fixture.target.commit().unwrap()),
+            true => fixture.target.commit().unwrap(),
             false => drop(fixture.target),
         }
         assert_eq!(path.exists(), is_committed);

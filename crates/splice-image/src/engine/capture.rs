@@ -12,7 +12,7 @@ use super::descriptors::DescriptionId;
 use super::descriptors::detached::UnheldConnections;
 use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
 use super::descriptors::table::{Snapshot, Table};
-use super::files::FileCatalog;
+use super::files::{DirectorySource, FileCatalog};
 use super::host::HostIdentity;
 use super::parallel::run_both;
 use super::process_state::capture_states;
@@ -109,6 +109,8 @@ impl Capture<'_> {
         let mut convergence = Convergence::default();
         let sockets = loop {
             let start = Instant::now();
+            self.files
+                .send_directory(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
             if self.last_stop.is_none_or(|time| time.elapsed() > MIN_STOP_INTERVAL) {
                 self.retry_refusals(Self::update_skeleton)?;
             }
@@ -157,6 +159,10 @@ impl Capture<'_> {
             host,
             clocks: self.clocks.take_sample(),
         })?;
+        if let Some(path) = &self.program.options.working_directory {
+            self.files.set_directory(DirectorySource::open(&launch.root, path)?);
+            self.files.send_directory(std::iter::empty())?;
+        }
         // Hashing the executable takes long, so it precedes the first stop.
         self.files.add_executable(&launch.root).map(drop)
     }
@@ -174,8 +180,11 @@ impl Capture<'_> {
     }
 
     /// Stops the program, and sends the changes of its processes and threads.
-    fn stop_and_send_tree(&mut self) -> Result<StoppedTree> {
+    fn stop_and_send_tree(&mut self, is_final: bool) -> Result<StoppedTree> {
         let tree = self.stop_program()?;
+        if is_final {
+            self.files.send_directory(tree.list_live().map(|stopped| &*stopped.process))?;
+        }
         let refusals = RefusalList::default();
         for stopped in &tree.processes {
             refusals.filter_result(
@@ -205,7 +214,7 @@ impl Capture<'_> {
     /// Sends what the target builds ahead. Refusals wait for the freeze, as their causes may end.
     fn update_skeleton(&mut self) -> Result<()> {
         let start = Instant::now();
-        let tree = self.stop_and_send_tree()?;
+        let tree = self.stop_and_send_tree(false)?;
         let (refusals, features) =
             (RefusalList::default(), self.program.observations.lock().features.clone());
         let scanner = Scanner {
@@ -231,7 +240,7 @@ impl Capture<'_> {
     /// Memory, descriptors and threads are read concurrently. After an error the program runs.
     fn freeze_program(&mut self, relayed: &RelayedSockets) -> Result<StoppedTree> {
         let start = Instant::now();
-        let tree = self.stop_and_send_tree()?;
+        let tree = self.stop_and_send_tree(true)?;
         let stop_time = start.elapsed();
         let (refusals, features) =
             (RefusalList::default(), self.program.observations.lock().features.clone());

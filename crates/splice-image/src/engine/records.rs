@@ -61,6 +61,8 @@ pub enum Record {
     Descriptors(TableUpdate),
     /// The last record.
     Final(FinalState),
+    /// A change of the working directory.
+    Directory(splice_mirror::MirrorRecord),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use syscalls::Sysno;
 
 use super::batch::{Batch, words};
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
-use super::files::FileResolver;
+use super::files::{DirectoryTarget, FileResolver};
 use super::host::{HostIdentity, list_cpu_features};
 use super::memory::pages::write_pages;
 use super::process_state::ProcessState;
@@ -40,7 +40,7 @@ pub(crate) fn run_target(
         applied_bytes: 0,
     };
     // The source stays paused until it has the error, so the error precedes the skeleton's teardown.
-    let mut restorer = None;
+    let (mut restorer, mut directory) = (None, None);
     let result = Restorer::start(options, &mut input)
         .and_then(|started| restorer.insert(started).apply_records(&mut input));
     let result = result.and_then(|()| {
@@ -49,12 +49,16 @@ pub(crate) fn run_target(
             matches!(input.commands.recv()?, TargetCommand::Activate),
             "a record follows the last one"
         );
-        restorer.take().expect("it has staged").skeleton.resume_all()
+        let restorer = restorer.take().expect("it has staged");
+        directory = restorer.directory;
+        restorer.skeleton.resume_all()
     });
     events.send(result.map_or_else(
         |error| TargetEvent::Failed(convert_error(error)),
         |()| TargetEvent::Activated,
     ));
+    // After the release, these files are the service's even if the program could not resume.
+    directory.into_iter().for_each(DirectoryTarget::commit);
 }
 
 struct RecordInput<'a> {
@@ -90,6 +94,7 @@ struct Restorer {
     program: Arc<ProgramState>,
     skeleton: Skeleton,
     files: FileResolver,
+    directory: Option<DirectoryTarget>,
     descriptors: DescriptorRestorer,
     clocks: ClockOffsets,
     xsave_length: usize,
@@ -129,7 +134,9 @@ impl Restorer {
         let mut skeleton = Skeleton::create(root.clone())?;
         let tracee = &skeleton.get_mut(root_pid)?.tracee;
         host.check_target(&HostIdentity::read(tracee, list_cpu_features(), launch.is_root_user)?)?;
+        let directory = program.options.working_directory.as_ref();
         Ok(Self {
+            directory: directory.map(|path| DirectoryTarget::open(&root, path)).transpose()?,
             program: Arc::new(program),
             skeleton,
             descriptors: DescriptorRestorer::default(),
@@ -181,6 +188,12 @@ impl Restorer {
                     };
                     self.descriptors.apply_update(&mut self.skeleton, &context, update)?;
                     tracing::debug!(duration = ?start.elapsed(), "restored descriptors");
+                }
+                Record::Directory(record) => {
+                    let directory = self.directory.as_mut().ok_or_else(|| {
+                        Cause::IncompatibleTarget("has no working directory".into())
+                    })?;
+                    directory.apply_record(record)?
                 }
                 Record::Final(state) => return self.stage_image(state, input.events),
             }

@@ -10,8 +10,8 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 
 use super::descriptors::support::{StandardStreams, classify_descriptor};
-use super::files::check_path_exists;
-use super::memory::mappings::parse_mappings;
+use super::files::{check_path_exists, is_moved_path};
+use super::memory::mappings::{MappingKind, parse_mappings};
 use super::process::{Fields, Process, list_children};
 use super::program::ProgramState;
 use super::refusals::RefusalList;
@@ -34,23 +34,23 @@ pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
         for entry in
             parse_mappings(&process.read_file("maps").unwrap_or_default()).unwrap_or_default()
         {
-            record(entry.classify().map(drop).map_err(Into::into));
+            let result = entry.classify().and_then(|kind| match kind {
+                MappingKind::File if !is_moved_path(&program.options, entry.path) => {
+                    entry.check_read_only()
+                }
+                _ => Ok(()),
+            });
+            record(result.map_err(Into::into));
         }
         for fd in process.list_ids("fd").unwrap_or_default() {
             let Ok(metadata) = std::fs::metadata(process.get_path(&format!("fd/{fd}"))) else {
                 continue;
             };
             if streams.list_indexes(&metadata).next().is_none() {
-                record(classify_descriptor(&process, fd, &metadata).map(drop));
+                record(classify_descriptor(&process, fd, &metadata, &program.options).map(drop));
             }
             socket_inodes.extend(metadata.file_type().is_socket().then_some(metadata.ino()));
         }
-    }
-    if let Some(directory) = &program.options.working_directory
-        && std::fs::read_dir(launch.root.get_path(&format!("root{}", directory.display())))
-            .is_ok_and(|mut entries| entries.next().is_some())
-    {
-        refusals.add(Cause::Attribute("has files in its working directory".into()).into());
     }
     add_observed_refusals(program, &refusals, |inode| socket_inodes.contains(&inode));
     refusals.to_vec()

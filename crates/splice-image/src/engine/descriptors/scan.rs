@@ -168,7 +168,7 @@ impl Scanner<'_> {
                 (object, scanned.details) = scan_tcp_socket(&file, inode, info, self.relayed)?;
                 object
             }
-            _ => match classify_descriptor(process, fd, &metadata)? {
+            _ => match classify_descriptor(process, fd, &metadata, &self.program.options)? {
                 Kind::Epoll => {
                     scanned.details = Details::Epoll(epoll::read_entries(process, fd)?);
                     Object::Epoll

@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use rustix::fs::{OFlags, major, minor};
 
-use crate::Cause;
-use crate::engine::files::check_path_exists;
+use crate::engine::files::{check_path_exists, is_moved_path};
 use crate::engine::process::{Fields, Process};
 use crate::engine::program::Launch;
+use crate::{Cause, ProgramOptions};
 
 /// The minor numbers of `null`, `zero`, `full`, `random` and `urandom`, which have no state.
 const MEMORY_DEVICES: [u32; 5] = [3, 5, 7, 8, 9];
@@ -61,7 +61,12 @@ pub fn get_socket_protocol(link: &str) -> Option<String> {
 }
 
 /// Fails with a [`Cause`] for a descriptor that cannot move. It must not be a standard stream.
-pub fn classify_descriptor(process: &Process, fd: RawFd, metadata: &Metadata) -> Result<Kind> {
+pub fn classify_descriptor(
+    process: &Process,
+    fd: RawFd,
+    metadata: &Metadata,
+    options: &ProgramOptions,
+) -> Result<Kind> {
     let name = format!("fd/{fd}");
     if metadata.file_type().is_socket()
         && let Some(protocol) = get_socket_protocol(&process.get_path(&name))
@@ -83,7 +88,7 @@ pub fn classify_descriptor(process: &Process, fd: RawFd, metadata: &Metadata) ->
             "an inotify watch".into()
         }
         b"anon_inode:inotify" => return Ok(Kind::Inotify),
-        [b'/', ..] => match check_file(&path, metadata, &read_information()?)? {
+        [b'/', ..] => match check_file(&path, metadata, &read_information()?, options)? {
             Some(description) => description,
             None => return Ok(Kind::Path(path)),
         },
@@ -103,14 +108,21 @@ fn get_flags(information: &Fields) -> Result<OFlags> {
 }
 
 /// Returns the description of a file that cannot move.
-fn check_file(path: &Path, metadata: &Metadata, information: &Fields) -> Result<Option<String>> {
+fn check_file(
+    path: &Path,
+    metadata: &Metadata,
+    information: &Fields,
+    options: &ProgramOptions,
+) -> Result<Option<String>> {
     let (flags, name) = (get_flags(information)?, path.display());
     Ok(Some(match () {
         _ if is_memory_device(metadata.mode(), metadata.rdev()) => return Ok(None),
         _ if let Err(description) = check_path_exists(path) => description,
         _ if metadata.file_type().is_fifo() => format!("the named pipe {name}"),
         _ if !metadata.is_file() && !metadata.is_dir() => format!("the special file {name}"),
-        _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) => format!("{name} open for writing"),
+        _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && !is_moved_path(options, path) => {
+            format!("{name} open for writing")
+        }
         _ if information.find("lock").is_some() => format!("a lock on {name}"),
         // A transfer into pinned pages bypasses the write tracking.
         _ if flags.contains(OFlags::DIRECT) => format!("{name} open with O_DIRECT"),

@@ -100,6 +100,10 @@ fn dump_sockets(options: &ProgramOptions) -> Result<HashMap<u64, UnixResponse>> 
 }
 
 fn encode_name(address: net::SocketAddrAny) -> Result<Vec<u8>> {
+    // rustix would read an unnamed socket's address as an empty abstract name.
+    if address.addr_len() as usize <= size_of::<libc::sa_family_t>() {
+        return Ok(Vec::new());
+    }
     let address = SocketAddrUnix::try_from(address)?;
     Ok(match address.abstract_name() {
         Some(name) => [&[0], name].concat(),

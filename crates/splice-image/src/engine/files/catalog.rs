@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 
 use super::hashes::{FileVersion, get_version};
 use super::shared_memory::SharedMemoryCopier;
-use super::{FileId, FileReference, HashCache, check_path_exists};
+use super::{DirectorySource, FileId, FileReference, HashCache, check_path_exists};
 use crate::Cause;
 use crate::engine::batch::Tracee;
 use crate::engine::memory::mappings::MapsEntry;
@@ -27,6 +27,8 @@ enum FileKey {
     Mapped(PathBuf, Vec<u8>, u64),
     Open(PathBuf, FileVersion),
     Local(PathBuf),
+    /// The mirror's id of a file in the working directory.
+    Moved(u64),
 }
 
 pub struct FileCatalog<'a> {
@@ -34,14 +36,41 @@ pub struct FileCatalog<'a> {
     hashes: &'a HashCache,
     ids: Mutex<HashMap<FileKey, FileId>>,
     shared_memory: Mutex<SharedMemoryCopier>,
+    directory: Mutex<Option<DirectorySource>>,
 }
 
 impl<'a> FileCatalog<'a> {
     pub fn new(writer: &'a RecordWriter<'a>, hashes: &'a HashCache) -> Self {
-        Self { writer, hashes, ids: Mutex::default(), shared_memory: Mutex::default() }
+        Self {
+            writer,
+            hashes,
+            ids: Mutex::default(),
+            shared_memory: Mutex::default(),
+            directory: Mutex::default(),
+        }
+    }
+
+    pub fn set_directory(&self, directory: DirectorySource) {
+        *self.directory.lock() = Some(directory);
+    }
+
+    /// Copies a round of the working directory. Only its files so far can be added afterwards.
+    pub fn send_directory<'p>(&self, processes: impl Iterator<Item = &'p Process>) -> Result<()> {
+        self.directory.lock().as_mut().map_or(Ok(()), |it| it.send_changes(processes, self.writer))
+    }
+
+    /// Returns `None` for a file outside the working directory.
+    fn add_moved_file(&self, path: &Path, inode: u64) -> Result<Option<FileId>> {
+        let id = self.directory.lock().as_ref().and_then(|it| it.find_file_id(path, inode));
+        let reference = || Ok(FileReference::Local { path: path.into() });
+        id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
     }
 
     pub fn add_mapped_file(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        if let Some(id) = self.add_moved_file(entry.path, entry.inode)? {
+            return Ok(id);
+        }
+        entry.check_read_only()?;
         self.add_file(build_mapping_key(entry), || {
             let path = entry.path.display();
             let file = process.open_path(entry.path, OFlags::RDONLY | OFlags::NONBLOCK);
@@ -76,6 +105,9 @@ impl<'a> FileCatalog<'a> {
     /// `link` is the file's link in `/proc`, which opens it whatever `path` names now.
     pub fn add_open_file(&self, path: &Path, link: &str) -> Result<FileId> {
         let metadata = std::fs::metadata(link)?;
+        if let Some(id) = self.add_moved_file(path, metadata.ino())? {
+            return Ok(id);
+        }
         if !metadata.is_file()
             || KERNEL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(link)?.f_type as u64))
         {

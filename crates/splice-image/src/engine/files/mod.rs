@@ -4,6 +4,7 @@
 //! target's [`FileResolver`] turns that into an equal file, or refuses.
 
 mod catalog;
+mod directory;
 mod hashes;
 mod resolver;
 mod shared_memory;
@@ -15,6 +16,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use self::catalog::FileCatalog;
+pub use self::directory::{DirectorySource, DirectoryTarget, is_moved_path};
 pub use self::hashes::HashCache;
 pub use self::resolver::FileResolver;
 

@@ -72,9 +72,7 @@ impl MapsEntry<'_> {
         if let Some(index) = KERNEL_MAPPINGS.iter().position(|known| known.as_bytes() == name) {
             return Ok(MappingKind::Kernel(index as u8));
         }
-        let is_shared = self.flags.contains(MappingFlags::SHARED);
-        let is_writable =
-            self.protection & libc::PROT_WRITE != 0 || self.flags.contains(MappingFlags::MAY_WRITE);
+        let is_shared = self.is_shared();
         let description = match name {
             _ if let Some(flag) = self.unknown_flag => {
                 let subject = if name.is_empty() { "memory".into() } else { path.to_string() };
@@ -86,10 +84,23 @@ impl MapsEntry<'_> {
             _ if !name.starts_with(b"/") => path.to_string(),
             _ if is_shared && is_deleted(self.path) => return Ok(MappingKind::SharedMemory),
             _ if let Err(description) = check_path_exists(self.path) => description,
-            _ if is_shared && is_writable => format!("{path} shared and writable"),
             _ => return Ok(MappingKind::File),
         };
         Err(Cause::Mapping(description))
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.flags.contains(MappingFlags::SHARED)
+    }
+
+    /// Refuses a [`MappingKind::File`] through which the program could change a file that stays.
+    pub fn check_read_only(&self) -> Result<(), Cause> {
+        let is_writable =
+            self.protection & libc::PROT_WRITE != 0 || self.flags.contains(MappingFlags::MAY_WRITE);
+        if self.is_shared() && is_writable {
+            return Err(Cause::Mapping(format!("{} shared and writable", self.path.display())));
+        }
+        Ok(())
     }
 
     /// Whether it can have pages that no other process and no file has. The kernel may discard a
