@@ -125,6 +125,9 @@ pub enum InstanceReport {
     /// The holder got SIGTERM and asks to be moved. It exits in `remaining_ms`, moved or not. It
     /// needs `InstanceView::accepts_termination_deadline`.
     TerminationStarted { remaining_ms: u64 },
+    /// Its moves carry its running program, so only a takeover can deploy another. It needs
+    /// `InstanceView::accepts_termination_deadline`.
+    MovesAsImage,
 }
 
 /// What an aborted attempt has cost, and what it says about further ones.

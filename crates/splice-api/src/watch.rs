@@ -287,7 +287,7 @@ pub struct InstanceView {
     /// Only the released placements from this epoch on may extend their redirects.
     #[serde(default)]
     pub min_redirect_epoch: Option<Epoch>,
-    /// Control accepts `InstanceReport::TerminationStarted`.
+    /// Control accepts `InstanceReport::TerminationStarted` and `MovesAsImage`.
     #[serde(default)]
     pub accepts_termination_deadline: bool,
     /// The holder's host shuts down or reaches no gateway, so its replica must not prevent a move.

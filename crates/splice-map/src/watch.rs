@@ -276,7 +276,8 @@ impl RouteMap {
             addresses: instance.addresses.clone(),
             directive: instance.directive,
             pid: instance.pid,
-            program_digest: Some(instance.build.program_digest),
+            program_digest: Some(instance.build.program_digest)
+                .filter(|_| !service.is_image_target(instance)),
             is_redirect_extended: instance.is_redirect_extended,
         }
     }

@@ -125,7 +125,13 @@ impl RouteMap {
 
     fn admit_move(&mut self, move_id: MoveId, host: &str) {
         let Some((service, record)) = self.find_move(move_id) else { return };
-        if (record.request.mode == MoveMode::Readdress || self.accepts_instance(host))
+        // The holder may have changed since the request.
+        if let Some(reason) = service.get_deployment_refusal(record.goal)
+            && !record.request.force
+            && record.status.phase == MovePhase::Queued
+        {
+            self.update_by_move(move_id, |it, cluster| it.skip_move(move_id, reason, cluster));
+        } else if (record.request.mode == MoveMode::Readdress || self.accepts_instance(host))
             && self.is_within_batch(service, record, service.plan_target_build(record))
         {
             self.update_by_move(move_id, |service, cluster| {

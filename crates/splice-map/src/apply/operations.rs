@@ -261,9 +261,16 @@ impl RouteMap {
     fn enqueue_move(
         &mut self,
         request: MoveRequest,
-        schedule: MoveSchedule,
+        mut schedule: MoveSchedule,
     ) -> Result<MoveId, ApiError> {
-        let service_id = self.check_move(&request, schedule.evacuated_host.as_ref())?.id();
+        let service = self.check_move(&request, schedule.evacuated_host.as_ref())?;
+        if let Some(reason) =
+            service.get_deployment_refusal(schedule.goal).filter(|_| !request.force)
+        {
+            return Err(build_move_refusal(&request.service, reason));
+        }
+        schedule.goal = service.restrict_goal(schedule.goal);
+        let service_id = service.id();
         let move_id = self.update_service(service_id, |service, cluster| {
             service.enqueue_move(request, schedule, cluster)
         });

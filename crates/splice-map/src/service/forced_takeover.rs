@@ -40,6 +40,7 @@ impl ServiceRecord {
     ) -> Option<ForcedTakeover> {
         // A refusal that only a restore has caused says nothing about the state.
         let permanent = self.get_move_refusal().filter(|_| self.is_revision_known());
+        let permanent = permanent.or(self.get_deployment_refusal(record.goal));
         let requested = record.takeover_request.as_ref().filter(|it| self.is_holder(it.source_id));
         let cause = permanent.or(requested.map(|it| it.cause.as_str()))?;
         (record.request.force && cluster.is_version_5()).then(|| ForcedTakeover {

@@ -64,6 +64,9 @@ pub(crate) struct InstanceRecord {
     /// It was launched by a forced move, as the first instance of the next generation.
     #[serde(with = "As::<Since5>")]
     pub takeover: Option<ForcedTakeover>,
+    /// Set by its `MovesAsImage` report.
+    #[serde(with = "As::<Since5>")]
+    pub moves_as_image: bool,
 }
 
 /// Where a new instance runs.
@@ -146,6 +149,7 @@ impl ServiceRecord {
             move_blocker: None,
             target_refusal: None,
             takeover: None,
+            moves_as_image: false,
         }
     }
 

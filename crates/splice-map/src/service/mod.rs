@@ -5,6 +5,7 @@ mod departure;
 mod deployments;
 mod evacuations;
 mod forced_takeover;
+mod images;
 mod instance;
 mod move_protection;
 mod moves;

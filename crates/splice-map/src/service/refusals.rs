@@ -35,6 +35,7 @@ impl ServiceRecord {
 
     /// Returns why a move with `goal` would be refused now, as far as control knows.
     pub fn find_known_refusal(&self, goal: MoveGoal) -> Option<&str> {
+        let goal = self.restrict_goal(goal);
         let (holder, revisions) = (self.get_holder()?, &self.revisions);
         let revision_index = goal.get_revision_index().unwrap_or(match goal {
             MoveGoal::UseLatest if !revisions.is_latest_failed => revisions.latest_index,
@@ -42,7 +43,7 @@ impl ServiceRecord {
         });
         let target_refusal =
             holder.target_refusal.as_ref().filter(|it| it.revision_index == revision_index);
-        (holder.move_refusal.as_deref())
+        (holder.move_refusal.as_deref().or(self.get_deployment_refusal(goal)))
             .or(holder.move_blocker.as_ref().map(|it| it.cause.as_str()))
             .or(target_refusal.map(|it| it.cause.as_str()))
     }
@@ -56,7 +57,7 @@ impl ServiceRecord {
     /// Returns what a forced move with `goal` would lose, as far as control knows.
     pub fn predict_forced_loss(&self, goal: MoveGoal) -> Option<String> {
         let cause = self.find_known_refusal(goal).filter(|_| self.is_revision_known())?;
-        Some(match self.get_move_refusal() {
+        Some(match self.get_move_refusal().or(self.get_deployment_refusal(goal)) {
             Some(_) => format!("loses its state and clients: {cause}"),
             None => format!("may lose clients or its state: {cause}"),
         })

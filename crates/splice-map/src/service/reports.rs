@@ -102,6 +102,11 @@ impl ServiceRecord {
                         Some(refusal.map(truncate_reason).map_or(Ok(()), Err));
                 }
             }
+            InstanceReport::MovesAsImage => {
+                if let Some(instance) = self.get_instance_mut(instance_id) {
+                    instance.moves_as_image = true;
+                }
+            }
             InstanceReport::MoveProtection { can_checkpoint } => {
                 if let Some(instance) = self.get_instance_mut(instance_id) {
                     instance.can_checkpoint_in_move = Some(can_checkpoint);

@@ -293,7 +293,7 @@ impl ServiceRecord {
     /// Returns the build for the next attempt of `record`.
     pub fn plan_target_build(&self, record: &MoveRecord) -> Build {
         let mut build = self.get_tried_build(record);
-        match record.goal {
+        match self.restrict_goal(record.goal) {
             MoveGoal::KeepRunning | MoveGoal::Restore(_) => {}
             MoveGoal::UseLatest if self.revisions.is_latest_failed => {}
             MoveGoal::UseLatest => build.revision_index = self.revisions.latest_index,

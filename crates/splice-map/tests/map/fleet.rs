@@ -313,7 +313,10 @@ impl Fleet {
             return self.report_as_agent(host, report);
         }
         if instance.pid.is_none() {
-            return match self.program_digest.filter(|&it| Some(it) != instance.program_digest) {
+            return match self
+                .program_digest
+                .filter(|&it| instance.program_digest.is_some_and(|expected| expected != it))
+            {
                 Some(program_digest) => self.report_as_agent(
                     host,
                     AgentReport::ProgramDiffers { instance_id, program_digest },

@@ -14,6 +14,7 @@ mod fleet;
 mod formats;
 mod handover;
 mod health;
+mod images;
 mod join;
 mod large_fleet;
 mod loss;

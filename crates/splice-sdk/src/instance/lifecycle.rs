@@ -48,7 +48,16 @@ impl<S: Service, K: Socket> Instance<S, K> {
             return self.request_exit(StopReason::Retired);
         };
         self.finish.handle_view(view);
-        self.lifecycle.can_report_deadline = view.accepts_termination_deadline;
+        let was_supported = std::mem::replace(
+            &mut self.lifecycle.can_report_deadline,
+            view.accepts_termination_deadline,
+        );
+        if view.accepts_termination_deadline
+            && !was_supported
+            && self.context.options.moves_as_image
+        {
+            driver.queue_report(InstanceReport::MovesAsImage);
+        }
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_refusals(&view.refusals);

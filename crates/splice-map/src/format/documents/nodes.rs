@@ -146,6 +146,7 @@ define_layouts! {
         TerminationStarted {
             remaining_ms: u64,
         },
+        MovesAsImage,
     }
 
     struct AgentHeartbeat {
