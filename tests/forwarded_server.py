@@ -84,6 +84,13 @@ def connect_when_listening(address: tuple[str, int]) -> socket.socket:
     return wait_until(connect, f"a listener on {address}")
 
 
+def get_service_directory(cluster: Cluster, name: str) -> Path:
+    """Return the service's working directory on its holder's host."""
+    service = cluster.run_json("service", "get", name)
+    data_directory = cluster.get_node(service["holder"]["host"]).data_directory
+    return Path(data_directory, f"services/{name}.{service['service_id']}")
+
+
 def list_descendants(pid: int) -> list[int]:
     children: list[int] = []
     for path in Path(f"/proc/{pid}/task").glob("*/children"):

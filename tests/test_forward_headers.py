@@ -103,9 +103,7 @@ def test_each_http1_request_names_its_client(
 
 
 @pytest.mark.parametrize("scheme", ["wss", "tls"])
-def test_each_http2_request_names_its_client_across_a_readdress(
-    cluster: Cluster, scheme: str
-) -> None:
+def test_each_http2_request_names_its_client_across_a_move(cluster: Cluster, scheme: str) -> None:
     name, port = f"{scheme}-http2", cluster.allocate_port()
     listen = f"--listen={scheme}://0.0.0.0:{port}?alpn=h2"
     cluster.run_command("service", "create", name, listen, "--", *build_command("http2"))
@@ -114,9 +112,9 @@ def test_each_http2_request_names_its_client_across_a_readdress(
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as client:
         assert client.stdout
-        for should_readdress in (False, True):
-            if should_readdress:
-                cluster.run_command("readdress", name)
+        for command_name in (None, "readdress", "move"):
+            if command_name:
+                cluster.run_command(command_name, name)
             print(file=client.stdin, flush=True)
             replies = [json.loads(client.stdout.readline()) for _ in range(20)]
             assert replies == [describe_request(CLIENT_IP, "https", 100_000)] * 20

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
-    process::{Pid, WaitId, WaitIdOptions, waitid},
+    process::{Pid, Resource, WaitId, WaitIdOptions, getrlimit, waitid},
 };
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -33,6 +33,8 @@ use crate::{
 
 /// Limits the wait for a process that SIGKILL cannot end yet, such as one in a hung disk read.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A batch of sockets takes at most this fraction of the caller's descriptors.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 512;
 
 /// Dropping it kills every process in the namespaces.
 pub struct Namespaces {
@@ -169,7 +171,7 @@ impl SocketFactory {
         if let Some(socket) = client.unused_sockets.get_mut(&kind).and_then(Vec::pop) {
             return Ok(socket.into());
         }
-        let count = if is_tcp { MAX_DESCRIPTOR_COUNT } else { 1 };
+        let count = if is_tcp { get_batch_size() } else { 1 };
         let (errno, mut sockets) = client
             .call(&Request::CreateSockets { kind, count }, None)
             .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))?;
@@ -197,6 +199,11 @@ impl NamespaceProcess {
         ensure!(cause.is_empty(), cause);
         Ok(())
     }
+}
+
+fn get_batch_size() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit / DESCRIPTOR_LIMIT_DIVISOR).clamp(1, MAX_DESCRIPTOR_COUNT as u64) as usize
 }
 
 fn wait_for_exit(pidfd: &OwnedFd, timeout: Duration) -> bool {

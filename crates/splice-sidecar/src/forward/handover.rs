@@ -39,6 +39,7 @@ impl Forwarder {
         else {
             return Ok(());
         };
+        host_relay.direct().resume_admission();
         self.arguments.exposed_addresses.iter().for_each(|&it| host_relay.expose_port(it));
         let start_monitor = |program| {
             RefusalMonitor::start(program, host_relay.direct().clone(), self.wakeup.create_waker())
@@ -108,6 +109,8 @@ impl Forwarder {
         let isolation = self.check_image_support().map_err(|cause| {
             MoveRefusal(format!("the target's host cannot restore the server, because {cause}"))
         })?;
+        // The skeleton repeats a `connect` in progress, which must not leave before the activation.
+        isolation.host_relay.direct().pause_admission();
         let (arguments, namespaces) = (self.child_arguments.clone(), isolation.namespaces.clone());
         let waker = self.wakeup.create_waker();
         self.target = Some(MoveTarget::start(key, part, arguments, namespaces, waker)?);

@@ -106,6 +106,8 @@ impl Forwarder {
                 "{cause}; readdress it, or force the move, which resets its connections"
             ));
         }
+        options.restarts_if_forced = true;
+        options.moves_as_image = options.move_refusal.is_none();
         if is_first {
             forwarder.spawn_server()?.wait_until_listening()?;
         }

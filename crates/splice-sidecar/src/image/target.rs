@@ -45,13 +45,19 @@ impl MoveTarget {
         if key != HEADER_PART_KEY {
             return Err(Self::refuse_declared_state());
         }
-        let header = match postcard::take_from_bytes(part)? {
+        let header: Header = match postcard::take_from_bytes(part)? {
             (FORMAT_VERSION, header) => postcard::from_bytes(header)?,
             (version, _) => {
                 let cause = format!("the image has format {version}, expected {FORMAT_VERSION}");
                 return Err(MoveRefusal(cause).into());
             }
         };
+        // Control refuses that too, but it does not know the command of a standby.
+        if header.command != arguments.command {
+            let cause = "the target has another command, and an unmodified server cannot hand its \
+                         clients to another program";
+            return Err(MoveRefusal(cause.into()).into());
+        }
         let engine = ImageTarget::start(create_program_options(&namespaces), wake)?;
         Ok(Self {
             engine,
