@@ -44,7 +44,8 @@ spec:
               valueFrom:
                 fieldRef: { fieldPath: status.podIP }
             - name: SPLICE_PRIVATE_ADDRESS
-              value: $(POD_IP):7000
+              # A restarted container keeps its IP address, so each process needs a port of its own.
+              value: $(POD_IP):0
             - name: SPLICE_CONTROL_ADDRESSES
               value: 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400
             - name: SPLICE_CA_FILE

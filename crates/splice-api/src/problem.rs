@@ -52,6 +52,8 @@ pub enum ProblemKind {
     SlowCheckpoints,
     /// The holder refuses moves, or has work that cannot move.
     MovesBlocked,
+    /// The reshuffle policy has moved a service without agents to an address that it had recently.
+    AddressReused,
     /// The only control node has another one in `control_addresses`, and waits for it after a reboot.
     ControlNodeNotMember,
     /// A kind that a later release has added.

@@ -133,3 +133,24 @@ fn holder_that_does_not_reach_control_is_a_problem() {
     tick_with_heartbeats(&mut fleet, holder, 100);
     assert_eq!(fleet.get_status().problems, []);
 }
+
+#[test]
+fn policy_that_returns_to_an_earlier_address_is_a_problem() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    let mut holder = start_service(&mut fleet, 1);
+    fleet.set_policy(1_000);
+    for (port, is_reused) in [(7001, false), (7002, false), (7001, true), (7003, false)] {
+        tick_with_heartbeats(&mut fleet, holder, 2_000);
+        let (private_address, host) = (([10, 9, 0, 1], port).into(), "pod".to_owned());
+        let join =
+            Command::Join { token_hash: [1; 32], private_address, host, replace_holder: false };
+        let Ok(Reply::Launch(launch)) = fleet.apply(join) else { panic!("no move is due") };
+        let target = launch.placement.instance_id;
+        fleet.report(target, InstanceReport::Ready { pid: 1 });
+        let grant = fleet.get_instance_view(target).route.unwrap().pending.unwrap();
+        fleet.report(holder, build_release(&grant, 0));
+        fleet.report(holder, InstanceReport::Stopped { reason: "moved".into(), cause: None });
+        holder = target;
+        assert_eq!(!fleet.list_problem_subjects(ProblemKind::AddressReused).is_empty(), is_reused);
+    }
+}

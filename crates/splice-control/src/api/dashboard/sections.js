@@ -22,6 +22,7 @@ const SERVICE_KINDS = [
   "crash_loop",
   "listen_pending",
   "moves_blocked",
+  "address_reused",
   "service_unprotected",
   "slow_checkpoints",
 ];

@@ -45,6 +45,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     list.check_move_blockers(observation);
     list.check_silent_holders(observation);
     list.check_policy(map, now_ms);
+    list.check_reused_addresses(map);
     list.check_crash_loops(map, now_ms);
     list.check_operations(map, now_ms);
     list.into_problems()
@@ -298,6 +299,41 @@ impl ProblemList {
                      waits for {blocker}"
                 );
                 self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
+            }
+        }
+    }
+
+    /// Lists the services without agents that the policy has moved back to a recent address.
+    fn check_reused_addresses(&mut self, map: &RouteMap) {
+        const RECENT_MOVE_COUNT: usize = 16;
+        let is_policy_round = |id| {
+            id > map.cluster.policy.version
+                && map
+                    .cluster
+                    .operations
+                    .get(&id)
+                    .is_some_and(|it| it.kind == splice_api::OperationKind::PolicyRound)
+        };
+        let mut move_counts = std::collections::BTreeMap::<_, usize>::new();
+        for status in map.cluster.history.moves.values().rev() {
+            if status.committed_version.is_some()
+                && status.operation_id.is_some_and(is_policy_round)
+                && let Some(service) =
+                    map.index.names.get(&status.service).map(|id| &map.services[id])
+                && let Some(holder) = service.route.holder.filter(|_| !service.has_agent())
+                && let count = move_counts.entry(&status.service).or_default()
+                && *count < RECENT_MOVE_COUNT
+            {
+                *count += 1;
+                let (name, address) = (&status.service, holder.private_address);
+                if status.source.as_ref().is_some_and(|it| it.private_address == address) {
+                    *count = RECENT_MOVE_COUNT;
+                    let message = format!(
+                        "the reshuffle policy has returned service {name} to its earlier address \
+                         {address}: use port 0 in SPLICE_PRIVATE_ADDRESS"
+                    );
+                    self.add_problem(Warning, ProblemKind::AddressReused, name, message);
+                }
             }
         }
     }
