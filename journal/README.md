@@ -20,6 +20,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [State copies when addresses are scarce](scarce-addresses.md)
 - [Extending the link and checkpoint formats](wire-versions.md)
 - [Raising a format version only on request](versions-on-request.md)
+- [One record for every loss](loss-records.md)
 
 ## Process images
 

@@ -50,6 +50,10 @@ The gateway logged its tunnel's stream id, and not the service's. Deriving one f
 services store. The instance now sends its id in a frame that waits for the next write. `since_move_ms` came from the last switch of
 the holder and `move_id` from the last grant. They are now logged together only if their epochs match.
 
+The new frame changed the simulator's schedules. No promise failed, but 2,000 seeds then had 18 fences of a live holder in place of
+22, below the coverage floor of 21. The next 8,000 seeds had 97 with the frame and 111 without, which is within the noise of such
+counts. A floor that close to its mean fails for about one change in seven, so that event is now counted over 4,000 seeds.
+
 ## Addresses without agents
 
 Two pods with a fixed port alternated between two addresses under the policy. The example now uses port 0. Refusing such a join

@@ -64,6 +64,24 @@ def count_takeovers(cluster: Cluster) -> float:
     return max(it["splice_control_takeovers_total"] for it in metrics)
 
 
+def test_close_log_has_the_id_that_the_service_sees(
+    isolated_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster = isolated_cluster
+    port = create_stream_id_service(cluster, tmp_path)
+    clients = [socket.create_connection((it.public_ip, port), 30) for it in cluster.gateways * 2]
+    stream_ids = {client.getsockname(): request_stream_id(client) for client in clients}
+    cluster.run_command("move", "ids")
+    for client in clients[:2]:
+        client.close()
+    for address in list(stream_ids)[:2]:
+        wait_for_close_record(cluster, address)
+    os.kill(cluster.get_holder("ids")["pid"], signal.SIGKILL)
+    records = [wait_for_close_record(cluster, address) for address in stream_ids]
+    assert [record["stream"] for record in records] == list(stream_ids.values())
+    assert [record["reason"] for record in records[2:]] == ["takeover"] * 2
+
+
 def test_refusal_shows_everywhere_until_it_ends(isolated_cluster: Cluster, tmp_path: Path) -> None:
     cluster = isolated_cluster
     port = create_stream_id_service(cluster, tmp_path)

@@ -107,6 +107,7 @@
 - [A holder was failed over 2 s after its outage had ended](failover-after-outage-has-ended.md)
 - [A failover during a finish skipped the close handlers and `handle_stop`](failover-in-finish-skipped-handlers.md)
 - [A failover reset HTTP requests that were a few seconds old](failover-reset-young-upload.md)
+- [Two reasons were unreadable](unreadable-reasons.md)
 - [An unused key from a machine with a fast clock escaped a revocation of its name](fast-clock-key.md)
 - [Agents deleted services' files while a new control cluster waited for its restore](files-deleted-before-restore.md)
 - [A finish killed a close handler after 1 s, so `handle_stop` never ran](finish-kills-close-handler.md)

@@ -111,7 +111,7 @@ fn write_line(record: &CloseRecord) {
         client_address = %record.client_address,
         service = record.service.as_ref().map(|service| service.name.as_str()),
         protocol = record.scheme.map(Scheme::as_str),
-        stream = record.stream.map(|stream| stream.0),
+        stream = record.service_stream_id,
         bytes_from_client = record.offsets.map(|offsets| offsets.sent),
         bytes_from_service = record.offsets.map(|offsets| offsets.received),
         duration_ms = record.duration.map(|duration| duration.as_millis() as u64),

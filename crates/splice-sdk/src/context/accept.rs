@@ -175,6 +175,7 @@ impl Context {
         let id = self.table.allocate_id();
         if let Some(tunnel) = self.holder.tunnel_mut(leg.tunnel) {
             tunnel.set_context(leg.stream, id);
+            tunnel.announce_stream_id(leg.stream, id);
         }
         id
     }
