@@ -25,6 +25,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 ## Process images
 
 - [Namespaces for an unmodified server, without root](child-namespaces.md)
+- [A process image through the existing handover, and the baseline for images](image-handover.md)
+- [The working directory of a process image](image-working-directory.md)
 
 ## Gateways
 
