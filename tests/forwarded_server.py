@@ -7,7 +7,7 @@ import socket
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from cluster import Cluster, run_dev_cluster, wait_until
 from sidecar_commands import wrap_in_sidecar
@@ -44,7 +44,7 @@ class EvaluatingClient:
         self.socket = socket.create_connection(address, TIMEOUT_S)
         self.reader = self.socket.makefile()
 
-    def __enter__(self) -> "EvaluatingClient":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -47,19 +47,26 @@ def run_store(cluster: Cluster, name: str, *arguments: str) -> Iterator[StoreCli
     cluster.run_command("service", "delete", name)
 
 
-@contextlib.contextmanager
-def run_joined_store(
-    cluster: Cluster, token: str, map_address: Callable[[str], str] = str, **variables: str
-) -> Iterator[subprocess.Popen[bytes]]:
-    """Run the store with a join token. `map_address` replaces each control node's address."""
+def build_join_environment(
+    cluster: Cluster, token: str, map_address: Callable[[str], str] = str
+) -> dict[str, str]:
+    """`map_address` replaces each control node's address."""
     config_file = Path(cluster.operator_config)
     config = tomllib.loads(config_file.read_text())
-    environment = {
+    return {
         "SPLICE_JOIN_TOKEN": token,
         "SPLICE_CONTROL_ADDRESSES": ",".join(map(map_address, config["control_addresses"])),
         "SPLICE_CA_FILE": str(config_file.parent / config["credentials"]["ca_file"]),
         "SPLICE_PRIVATE_ADDRESS": "127.0.0.1:0",
     }
+
+
+@contextlib.contextmanager
+def run_joined_store(
+    cluster: Cluster, token: str, map_address: Callable[[str], str] = str, **variables: str
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Run the store with a join token."""
+    environment = build_join_environment(cluster, token, map_address)
     with subprocess.Popen([STORE_BINARY], env=environment | variables) as process:
         try:
             yield process

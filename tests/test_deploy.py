@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from cluster import REPOSITORY_ROOT, SPLICE_BINARY, is_process_running, run_splice, wait_until
+from forwarded_server import EvaluatingClient, build_evaluating_command
 
 IP = "127.9.0.1"
 NODE_NAMES = {"control": "control-1", "gateway": "gateway-1", "agent": "host-1"}
@@ -112,6 +113,27 @@ def test_unprivileged_nodes_move_a_service_on_a_privileged_port(root: Path) -> N
         finally:
             run_splice(*options, "service", "delete", "a")
         wait_until(lambda: not is_process_running(pid), "the instance to exit")
+
+
+def test_confined_agent_moves_an_unmodified_server(root: Path) -> None:
+    options = [f"--config={root}/cluster/operator/operator.toml", "--json"]
+    command = [f"{root}/usr/local/bin/splice", *build_evaluating_command()[1:]]
+    with run_unit(root, "control"), run_unit(root, "gateway"), run_unit(root, "agent"):
+        wait_until(lambda: json.loads(run_splice(*options, "gateway", "list").stdout), "a gateway")
+        run_splice(*options, "service", "create", "b", f"--listen=tcp://{IP}:444", "--", *command)
+        try:
+            with EvaluatingClient((IP, 444)) as client:
+                client.execute("state = 7")
+                move = json.loads(run_splice(*options, "move", "b", "--to=host-1").stdout)
+                assert client.evaluate("state") == 7
+                key_file = f"{root}/var/lib/splice-agent/key.pem"
+                assert client.evaluate(f"open({key_file!r})") == "PermissionError"
+                assert "CapPrm:\t0000000000000000" in client.evaluate(
+                    "open('/proc/2/status').read()"
+                )
+        finally:
+            run_splice(*options, "service", "delete", "b")
+        wait_until(lambda: not is_process_running(move["target"]["pid"]), "the instance to exit")
 
 
 def test_gateway_reload_upgrades_and_names_the_new_main_process(

@@ -2,13 +2,20 @@
 
 import ipaddress
 import socket
+import struct
 import subprocess
 from collections.abc import Iterator
 
 import pytest
 
-from forwarded_server import EvaluatingClient, build_evaluating_command, create_tcp_service
+from forwarded_server import (
+    TIMEOUT_S,
+    EvaluatingClient,
+    build_evaluating_command,
+    create_tcp_service,
+)
 from lab import Lab, run_lab
+from sidecar_commands import wrap_in_sidecar
 
 ADDRESSES = "client.getpeername()[0], client.getsockname()[0]"
 
@@ -55,6 +62,29 @@ def test_outbound_connection_comes_from_the_host(lab: Lab) -> None:
         peer, (source_ip, _) = listener.accept()
         peer.close()
     assert source_ip == lab.agents[0].ip
+
+
+def test_resolver_on_the_loopback_of_the_host_answers(lab: Lab) -> None:
+    source = (
+        'const resolver = new dns.Resolver(); resolver.setServers(["127.0.0.53"]);'
+        'net.createServer((it) => resolver.resolve4("db.test",'
+        "(error, ips) => it.end(`${error ?? ips}`)))"
+        ".listen(process.env.PORT)"
+    )
+    command = wrap_in_sidecar(["node", "--eval", source], "--forward=127.0.0.1:0")
+    address = create_tcp_service(lab, "resolving", command)
+    with lab.enter_namespace("host-1"):
+        resolver = socket.socket(type=socket.SOCK_DGRAM)
+    with resolver, lab.enter_namespace("clients-1"):
+        resolver.settimeout(TIMEOUT_S)
+        resolver.bind(("127.0.0.53", 53))
+        with socket.create_connection(address, TIMEOUT_S) as client:
+            query, sender = resolver.recvfrom(512)
+            question = query[12 : query.index(0, 12) + 5]
+            record = b"\xc0\x0c" + struct.pack("!HHIH4B", 1, 1, 60, 4, 10, 1, 2, 3)
+            header = query[:2] + struct.pack("!5H", 0x8180, 1, 1, 0, 0)
+            resolver.sendto(header + question + record, sender)
+            assert client.makefile().read() == "10.1.2.3"
 
 
 def test_host_network_avoids_loopback_without_a_route_to_control(lab: Lab) -> None:

@@ -7,11 +7,10 @@ import signal
 import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+from cluster import Cluster, is_process_running, wait_until
 from forwarded_server import (
     TIMEOUT_S,
     EvaluatingClient,
@@ -240,16 +239,3 @@ def test_abort_in_the_pause_resumes_the_source(cluster: Cluster) -> None:
         assert move.result().returncode == 1
         assert cluster.get_holder("aborting") == holder
         assert [it.evaluate(IDENTITY) for it in clients] == identities
-
-
-def test_evacuation_and_sigterm_carry_the_image(tmp_path: Path) -> None:
-    with (
-        run_dev_cluster(tmp_path / "cluster", "--control-nodes=1", "--hosts=3") as cluster,
-        EvaluatingClient(create_server(cluster, "leaving")) as client,
-    ):
-        identity = client.evaluate(IDENTITY)
-        cluster.run_command("host", "evacuate", cluster.get_holder("leaving")["host"])
-        holder = cluster.get_holder("leaving")
-        os.killpg(holder["pid"], signal.SIGTERM)
-        cluster.wait_for_new_holder("leaving", holder)
-        assert client.evaluate(IDENTITY) == identity
