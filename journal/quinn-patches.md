@@ -42,6 +42,10 @@ The test of dropped packets had passed only through the overestimate: quinn merg
 that each retain a packet. The new test failed in 3 of 30 runs. The cause was in the test client, which sent crafted packets with key phase 0
 after quinn's first key update, at a random packet count.
 
+That sum then only grew: a read freed a copy, and did not subtract it. An independent tester, a model, found it by reading. A client with six streams
+of small messages was closed with `budget_exhausted` in its service's sixth pause, at a budget of 8 MiB, where 0.4.0 passed all twelve. The tests had checked
+only that memory stays low, which closing the client also achieves. `test_merged_fragments_leave_the_budget_once_they_are_read` checks the other direction.
+
 quinn also closed a connection whose unread stream had over 1,024 fragments without any gap. The gateway used to pad decrypted packets so that quinn merged them.
 A second merge in quinn, of four lines, replaced that.
 

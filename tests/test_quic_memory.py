@@ -10,7 +10,7 @@ from aioquic.buffer import encode_uint_var
 from cluster import run_dev_cluster
 from pressure import read_heap_bytes
 from quic_client import QuicClient
-from scripted_quic_client import create_scripted_service, start_observer
+from scripted_quic_client import create_scripted_service, start_observer, wait_for_event
 
 BUFFER_MIB = 8
 OPTIONS = ["--gateways=1", "--control-nodes=1", f"--set=gateway.buffer_mib={BUFFER_MIB}"]
@@ -31,6 +31,12 @@ def raise_stream_limit(client: QuicClient) -> None:
     streams_blocked_frame = b"\x16\x00"
     client.send_frames(streams_blocked_frame)
     client.run_for(0.1)
+
+
+def wait_for_credit(client: QuicClient, stream_id: int, length: int) -> None:
+    quic, stream = client.quic, client.quic._streams[stream_id]
+    client.run_until(lambda: quic._remote_max_data - quic._remote_max_data_used >= length)
+    client.run_until(lambda: stream.max_stream_data_remote - stream.sender.highest_offset >= length)
 
 
 def leave_gaps_beside_upload(client: QuicClient) -> None:
@@ -94,3 +100,26 @@ def test_fragments_stay_within_the_budget(
             close_event = clients[-1].close_event
             assert not close_event or close_event.reason_phrase == "budget_exhausted"
             assert read_heap_bytes(gateway.pid) - initial_heap_bytes <= BUFFER_MIB << 20
+
+
+def test_merged_fragments_leave_the_budget_once_they_are_read(tmp_path: Path) -> None:
+    options = [*OPTIONS, "--set=gateway.quic.withhold_credit=false"]
+    round_count, round_len, frame_len, packet_len = 250, 10_000, 100, 1000
+    with run_dev_cluster(tmp_path, *options) as cluster:
+        address = cluster.gateways[0].public_ip, create_scripted_service(cluster)["quic"]
+        observer, client = QuicClient(cluster, address), QuicClient(cluster, address)
+        observer_id = start_observer(observer)
+        upload_id = client.open_stream(is_unidirectional=True)
+        for start in range(0, round_count * round_len, round_len):
+            wait_for_credit(client, upload_id, round_len)
+            # Small frames wait behind the first packet, so quinn merges them.
+            for packet_start in range(start + packet_len, start + round_len, packet_len):
+                offsets = range(packet_start, packet_start + packet_len, frame_len)
+                client.send_frames(
+                    b"".join(encode_frame(upload_id, offset, frame_len) for offset in offsets)
+                )
+            client.quic.send_stream_data(upload_id, bytes(round_len))
+            client.flush_packets()
+            assert not client.close_event, f"closed at offset {start}"
+        client.upload_and_close(upload_id, b"")
+        wait_for_event(observer, observer_id, f"input {round_count * round_len}")
