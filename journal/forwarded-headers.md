@@ -22,7 +22,26 @@ HTTP/3 needs nothing. Each QUIC stream becomes its own TCP connection, so no HTT
   produces output only as fast as the server reads.
 - Trailers are filtered too, and punctuation in a name counts as a hyphen. CGI-style servers map `X_Forwarded_For` to the same variable.
 - The first design chose the HTTP version by ALPN, which the SDK does not keep. The first bytes decide instead. That left a gap: a client could choose `h2`,
-  and then pipeline HTTP/1 requests to a server that accepts both. The gateway now refuses that on `wss`. On `tls` another protocol stays allowed.
+  and then pipeline HTTP/1 requests to a server that accepts both. The gateway now refuses that. It first did so only on `wss`, which left the gap on `tls`.
 - A trusted proxy's requests pass unchanged, as they would to a server that it reaches directly.
+
+## Requests that hid another one
+
+An independent tester, a model, sent 26 kinds of request to each of 12 servers. Four kinds carried a claim to a server, because that server
+and the gateway disagreed on where HTTP/1 ends.
+
+| request | servers that took the claim | fix |
+|---|---|---|
+| `CONNECT`, and then a request | Go, Tornado, Waitress | `Connection: close`. A refusal would have broken real proxies. |
+| `GET` with a request as its body | Python's `http.server` | `Connection: close`. |
+| A trailer line of only a space, and then a claim | Go, WEBrick | Only an empty line ends the trailers, and each must be a valid field. |
+| `Upgrade: h2c` with a no-break space | Hypercorn | The rewriter looks for HTTP/2's preface after any upgrade. |
+
+`Connection: close` on every request would also protect a handler that ignores the body of a `POST`. It was not built: the server repeats
+that header, and the client would lose its connection after each request.
+
+HTTP/1 on `tcp` and `tls` stays unchanged. Those URLs promise the client's bytes, and a rewrite would have to guess the protocol and parse every
+response. In its namespaces the server sees the client's own address, so it is as safe as without Splice. Without them it sees the host's private address, which Rack trusts:
+`tests/known_bugs/scripts/forward_without_namespaces_passes_claim.py`.
 
 The cost in CPU time was not measured. `tests/test_forward_headers.py` runs Node's HTTP/1 and HTTP/2 servers.

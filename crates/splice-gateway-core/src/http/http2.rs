@@ -11,7 +11,6 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use splice_api::Scheme;
 use splice_http::{
     hpack::{DEFAULT_TABLE_SIZE, Decoder, Field, encode_size_update},
     http2::{
@@ -44,7 +43,7 @@ pub(crate) struct Http2Filter {
 pub(super) struct Http2State {
     /// How much of [`PREFACE`] has arrived.
     preface_len: usize,
-    /// The client has sent something else, so it does not speak HTTP/2.
+    /// The client has sent something else, which only release 0.4.0 has allowed.
     is_other_protocol: bool,
     /// Client bytes that are neither accepted nor dropped yet.
     pub(super) unparsed: Vec<u8>,
@@ -159,9 +158,8 @@ impl Http2Filter {
         let len = if state.is_other_protocol {
             input.len()
         } else if state.preface_len < PREFACE.len() {
-            state.is_other_protocol = input[0] != PREFACE[state.preface_len];
             // A server that also accepts HTTP/1 would get requests that nothing has checked.
-            if state.is_other_protocol && destination.scheme == Scheme::Wss {
+            if input[0] != PREFACE[state.preface_len] {
                 return Err(create_error("the client chose h2, and sent no HTTP/2 preface"));
             }
             state.preface_len += 1;

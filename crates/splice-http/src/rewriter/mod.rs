@@ -15,7 +15,7 @@ use crate::{
     Body, LineKind,
     hpack::{Decoder, MAX_BLOCK_LEN},
     http2::{FRAME_HEADER_LEN, HEADERS, HeaderBlock, PREFACE, create_error, parse_header},
-    parse_request_body,
+    list_values, parse_request_body,
 };
 
 /// One call stops after this much output, because literals expand an HTTP/2 header block.
@@ -39,7 +39,8 @@ enum Position {
     /// The first bytes are withheld until they show the protocol.
     Start,
     Head,
-    ChunkedBody(Body),
+    /// A body that trailers or another protocol may follow.
+    Body(Body),
     /// No header can follow. The gateway gives each HTTP/1 request a stream of its own.
     End,
     /// This much of the HTTP/2 preface has passed.
@@ -94,17 +95,28 @@ impl RequestRewriter {
             }
             Position::Head => return self.rewrite_head(input, output),
             // Some servers merge trailers into the headers.
-            Position::ChunkedBody(Body::Line(LineKind::Trailer, _)) => {
+            Position::Body(Body::Line(LineKind::Trailer, _)) => {
                 let Some(len) = self.find_end(input, &[b"\n"])? else { return Ok(None) };
-                if input[..len].trim_ascii().is_empty() {
-                    self.position = Position::End;
+                if &input[..len] == b"\r\n" {
+                    self.position = Position::Body(Body::Length(0));
+                } else if is_proxy_header(get_field_name(&input[..len])) {
+                    return Ok(Some(len));
+                } else if !is_valid_field(&input[..len]) {
+                    // Servers disagree on whether such a line ends the request.
+                    return Err(create_error("a trailer of an HTTP request is malformed"));
                 }
-                append_unless_proxy_header(&input[..len], output);
-                return Ok(Some(len));
+                len
             }
-            Position::ChunkedBody(body) => {
+            // Whatever name the upgrade had, HTTP/2 starts with its preface.
+            Position::Body(Body::Length(0)) => {
+                self.position = Position::Preface(0);
+                0
+            }
+            Position::Body(body) => {
                 let step = match *body {
-                    Body::ChunkData(len @ 1..) => &input[..input.len().min(len as usize)],
+                    Body::Length(len) | Body::ChunkData(len @ 1..) => {
+                        &input[..input.len().min(len as usize)]
+                    }
                     _ => list_lines(input).next().unwrap_or(input),
                 };
                 body.consume_bytes(step).map_err(|_| create_error("an HTTP chunk is malformed"))?
@@ -157,17 +169,28 @@ impl RequestRewriter {
         else {
             return Err(create_error("the head of an HTTP request is malformed"));
         };
-        self.position = match parse_request_body(request.version, request.headers) {
-            Ok(Body::Length(_)) => Position::End,
-            Ok(body) => Position::ChunkedBody(body),
-            Err(cause) => return Err(create_error(cause)),
+        let body = parse_request_body(request.version, request.headers).map_err(create_error)?;
+        let should_close = may_hide_request(request.method.unwrap_or_default(), &body);
+        let has_upgrade = list_values(request.headers, "upgrade").next().is_some();
+        self.position = match body {
+            Body::Length(_) if !has_upgrade => Position::End,
+            body => Position::Body(body),
         };
         // The new headers come first, so a server that ignores those past a limit still gets them.
         output.extend_from_slice(request_line);
         for (name, value) in self.origin.list_headers() {
             output.extend(format!("{name}: {value}\r\n").as_bytes());
         }
-        header_lines.iter().for_each(|line| append_unless_proxy_header(line, output));
+        if should_close {
+            output.extend_from_slice(b"Connection: close\r\n");
+        }
+        for line in header_lines {
+            let name = get_field_name(line);
+            let is_replaced = should_close && name.eq_ignore_ascii_case(b"connection");
+            if !is_replaced && !is_proxy_header(name) {
+                output.extend_from_slice(line);
+            }
+        }
         output.extend_from_slice(empty_line);
         Ok(Some(head_len))
     }
@@ -197,11 +220,21 @@ fn detect_protocol(input: &[u8]) -> Option<Position> {
     }
 }
 
-fn append_unless_proxy_header(line: &[u8], output: &mut Vec<u8>) {
-    let name = line.split(|&byte| byte == b':').next().unwrap_or(line);
-    if !is_proxy_header(name.trim_ascii()) {
-        output.extend_from_slice(line);
-    }
+/// Returns whether a server could parse the bytes after the head as another request.
+///
+/// The gateway takes status 200 after `CONNECT` for a tunnel, but many servers answer any method
+/// with it. Some do not read the body of a method that normally has none.
+fn may_hide_request(method: &str, body: &Body) -> bool {
+    method == "CONNECT" || matches!(method, "GET" | "HEAD" | "OPTIONS") && !body.is_complete()
+}
+
+fn is_valid_field(line: &[u8]) -> bool {
+    let (section, mut fields) = ([line, b"\r\n"].concat(), [EMPTY_HEADER]);
+    matches!(httparse::parse_headers(&section, &mut fields), Ok(Status::Complete((_, [_]))))
+}
+
+fn get_field_name(line: &[u8]) -> &[u8] {
+    line.split(|&byte| byte == b':').next().unwrap_or(line).trim_ascii()
 }
 
 fn list_lines(input: &[u8]) -> impl Iterator<Item = &[u8]> {

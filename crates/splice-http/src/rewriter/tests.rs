@@ -124,3 +124,30 @@ fn input_that_could_hide_a_claim_is_refused() {
         assert!(rewrite_input(rewriter, input, 1000).is_err());
     }
 }
+
+#[test]
+fn malformed_trailer_is_refused() {
+    for trailer in [" \r\n", "\x0b\r\n", "\n", "A: b\r\n c\r\n", "GET http://a/ HTTP/1.1\r\n"] {
+        let input = format!("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n{trailer}");
+        let rewriter = RequestRewriter::new(create_origin("::1", true));
+        assert!(rewrite_input(rewriter, input.as_bytes(), 1).is_err(), "{trailer:?}");
+    }
+}
+
+#[test]
+fn http2_after_an_upgrade_of_any_name_is_rewritten() {
+    for rest in
+        ["\r\n", "Content-Length: 2\r\n\r\nab", "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"]
+    {
+        let mut input =
+            [b"PUT / HTTP/1.1\r\nUpgrade: h2c\xa0\r\n", rest.as_bytes(), PREFACE].concat();
+        append_frame(&mut input, HEADERS, END_HEADERS, 3, b"\x40\x09x-real-ip\x011\x40\x01a\x01b");
+        for step_len in STEP_LENS {
+            let rewriter = RequestRewriter::new(create_origin("::1", false));
+            let output = rewrite_input(rewriter, &input, step_len).unwrap();
+            let start = output.windows(PREFACE.len()).position(|it| it == PREFACE).unwrap();
+            assert!(output[..start].ends_with(rest.as_bytes()));
+            assert_eq!(decode_blocks(&output[start..]), [[("a".into(), "b".into())]]);
+        }
+    }
+}
