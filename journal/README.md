@@ -106,6 +106,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Choosing between a holder and its replica](replica-control.md)
 - [Probes between a holder and its replica](replica-liveness.md)
 - [Replicas on a congested network](replica-congestion.md)
+- [A move never costs a replica](move-protection.md)
 - [Recovering without an operator](unattended-recovery.md)
 - [Powering off a host that died with a gateway](fence-command.md)
 - [Adopting live holders after a restore](restore-adoption.md)

@@ -194,6 +194,7 @@
 - [After a disaster, `splice init` kept the lost control nodes in an unedited `operator.toml`](init-keeps-lost-control-addresses.md)
 - [A repeated `splice init` overwrote an edited `operator.toml`](init-overwrites-operator-file.md)
 - [A holder that reached only control still beat its replica in three cases](isolated-holder-kept-service.md)
+- [A host that kept only control during a move got the service](isolated-host-wins-in-move.md)
 - [Services without agents ignored `--concurrency`](join-ignores-concurrency.md)
 - [Moves of services without agents ignored `max_active_moves` and `max_moves_per_gateway`](joins-ignore-budgets.md)
 - [With `--json`, a malformed command line printed no document](json-usage-error.md)

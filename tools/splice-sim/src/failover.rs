@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use splice_api::{MoveMode, MoveRequest, ReplicaState, Service};
+use splice_api::{MoveMode, MoveRequest, ReplicaState, Service, WatchEvent};
 use splice_map::Command;
 use splice_proto::id::{InstanceId, ServiceId};
 
@@ -59,7 +59,13 @@ impl World {
         let list_instances = |service: &Service| {
             let replica = service.replicas.first().filter(|it| it.state == ReplicaState::InSync)?;
             let holder_id = service.holder.as_ref()?.instance_id;
-            let is_running = self.instances.get(&holder_id)?.is_gated()
+            // An open query belongs to an earlier fault, and may still replace either instance.
+            let map = &self.environment.control.map;
+            let Ok(WatchEvent::Snapshot { view, .. }) = map.watch_instance(holder_id, None) else {
+                return None;
+            };
+            let is_running = view.replica_query.is_none()
+                && self.instances.get(&holder_id)?.is_gated()
                 && !self.instances.get(&replica.instance_id)?.has_exited;
             is_running.then_some([holder_id, replica.instance_id])
         };
