@@ -82,10 +82,22 @@ impl RouteMap {
                 && it.pid.is_none()
         })?;
         let build = Build { program_digest, ..instance.build };
+        let service_id = service.id();
+        let is_forbidden = service.is_program_forbidden(instance, program_digest, &self.cluster);
+        if is_forbidden {
+            let withhold = |it: &mut ServiceRecord, cluster: &mut Cluster| {
+                it.withhold_start(instance_id, cluster)
+            };
+            if self.update_service(service_id, withhold)?.is_some() {
+                return Some(());
+            }
+        }
+        let service = &self.services[&service_id];
         let is_target =
             !service.is_any_replica(instance_id) && !service.is_spare_target(instance_id);
-        let attempt = (service.get_active_move().filter(|_| is_target))
-            .map(|record| (record.id(), self.choose_withdrawal(service, record, build)));
+        let attempt = (service.get_active_move().filter(|_| is_target)).map(|record| {
+            (record.id(), self.choose_withdrawal(service, record, build, is_forbidden))
+        });
         let will_start = !service.is_any_replica(instance_id)
             && matches!(attempt, None | Some((_, None | Some(Withdrawal::AwaitBatch))));
         let deployment =
@@ -186,20 +198,24 @@ impl RouteMap {
         service: &ServiceRecord,
         record: &MoveRecord,
         build: Build,
+        is_forbidden: bool,
     ) -> Option<Withdrawal> {
-        let is_failed = self.cluster.failed_programs.contains(&build.program_digest)
-            && build.program_digest != service.revisions.running.program_digest
-            && (matches!(record.goal, MoveGoal::KeepRunning | MoveGoal::UseLatest)
-                || record.goal == MoveGoal::ReplaceProgram && record.status.operation_id.is_none())
-            && (!record.request.force || self.cluster.is_version_4());
+        let is_failed = is_forbidden
+            || self.cluster.failed_programs.contains(&build.program_digest)
+                && build.program_digest != service.revisions.running.program_digest
+                && (matches!(record.goal, MoveGoal::KeepRunning | MoveGoal::UseLatest)
+                    || record.goal == MoveGoal::ReplaceProgram
+                        && record.status.operation_id.is_none())
+                && (!record.request.force || self.cluster.is_version_4());
         if build == service.revisions.running && record.goal == MoveGoal::ReplaceProgram {
             return Some(Withdrawal::Skip { reason: "the service already runs this program" });
         }
         let Some(id) = record.status.operation_id else {
-            // A holder that asks for a move is about to end, so it has nothing to lose.
-            let can_stay = record.goal != MoveGoal::KeepRunning
+            // Before version 5, a holder that was about to end moved to any program.
+            let can_refuse = is_forbidden
+                || record.goal != MoveGoal::KeepRunning
                 || record.has_cause(DepartureCause::Replacement);
-            return (is_failed && can_stay).then_some(Withdrawal::RefuseFailedProgram);
+            return (is_failed && can_refuse).then_some(Withdrawal::RefuseFailedProgram);
         };
         let operation = self.cluster.operations.get(&id)?;
         if build == service.revisions.running {

@@ -120,7 +120,9 @@ impl<'a> MovePlanner<'a, '_> {
                 result
             }
             _ => {
-                self.capacity.select_target(service, None, &service.recovery.start_failure_hosts, 0)
+                let failed_hosts =
+                    list_avoided_hosts(service, &service.recovery.start_failure_hosts);
+                self.capacity.select_target(service, None, &failed_hosts, 0)
             }
         };
         if let Ok(host) = selection {
@@ -334,6 +336,7 @@ impl<'a> MovePlanner<'a, '_> {
             return Ok(host);
         }
         if let Some(host) = self.reservations.get_target(service.id())
+            && service.recovery.withheld_start.is_none()
             && let Ok(host) = self.capacity.check_target(host, state_bytes)
         {
             return Ok(host);
@@ -344,7 +347,8 @@ impl<'a> MovePlanner<'a, '_> {
                 true => &service.recovery.start_failure_hosts,
                 false => &record.failed_hosts,
             };
-        self.capacity.select_target(service, Some(source_host), failed_hosts, state_bytes)
+        let failed_hosts = list_avoided_hosts(service, failed_hosts);
+        self.capacity.select_target(service, Some(source_host), &failed_hosts, state_bytes)
     }
 
     fn check_pacing(&self, record: &MoveRecord) -> Result<(), Blocker<'a>> {
@@ -477,6 +481,12 @@ impl<'a> MovePlanner<'a, '_> {
             .chain(joining)
             .collect()
     }
+}
+
+/// Returns `failed_hosts`, and the hosts on which a start of `service` was withheld.
+fn list_avoided_hosts(service: &ServiceRecord, failed_hosts: &[String]) -> Vec<String> {
+    let withheld_hosts = service.recovery.withheld_start.iter().flat_map(|it| &it.hosts);
+    failed_hosts.iter().chain(withheld_hosts).cloned().collect()
 }
 
 /// Returns the batches that the queued move `record` would join.

@@ -224,7 +224,11 @@ impl ServiceRecord {
         cluster: &mut Cluster,
     ) -> Option<Placement> {
         let record = self.find_admissible_move(move_id, cluster)?;
-        let (request, build) = (&record.request, self.plan_target_build(record));
+        let (request, mut build) = (&record.request, self.plan_target_build(record));
+        // It may have failed since an earlier attempt found it, so the agent must report it again.
+        if record.reported_digest.is_some_and(|it| self.is_failed_replacement(it, cluster)) {
+            build.program_digest = self.revisions.running.program_digest;
+        }
         let takeover = self.plan_forced_takeover(record, cluster);
         let can_keep_replica =
             self.can_start_target_beside_replica(record, cluster) || self.is_replica_last_resort();

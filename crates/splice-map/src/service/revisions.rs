@@ -233,7 +233,9 @@ impl ServiceRecord {
 
     /// Makes the latest revision the running one, if the service cannot start with that.
     pub fn deploy_unless_started(&mut self, cluster: &Cluster) {
-        let is_failing = self.holder_epoch == Epoch(0) || self.recovery.failure_count > 1;
+        let is_failing = self.holder_epoch == Epoch(0)
+            || self.recovery.failure_count > 1
+            || self.recovery.withheld_start.is_some();
         if self.route.holder.is_none() && (is_failing || self.is_deleted) {
             self.revisions.running.revision_index = self.revisions.latest_index;
             self.revisions.is_latest_failed = false;

@@ -8,9 +8,11 @@ use splice_proto::{
     route::Placement,
 };
 
-use super::{InstanceRecord, Location, MoveRecord, ServiceRecord};
+use super::{
+    InstanceRecord, Location, MoveRecord, ServiceRecord, trial::failed_programs::WithheldStart,
+};
 use crate::{
-    Since2, Since4,
+    Since2, Since4, Since5,
     state::{Cluster, GatewayRecord, LossKind},
 };
 
@@ -57,6 +59,8 @@ pub(crate) struct Recovery {
     /// The spare target of the current attempt. It stays after an exit, so that each attempt has one.
     #[serde(with = "As::<Since4>")]
     pub spare_target_id: Option<InstanceId>,
+    #[serde(with = "As::<Since5>")]
+    pub withheld_start: Option<Box<WithheldStart>>,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -230,7 +234,9 @@ impl ServiceRecord {
     pub(super) fn start_generation(&mut self, placement: Placement, cluster: &Cluster) {
         let Some(instance) = self.get_instance_mut(placement.instance_id) else { return };
         instance.may_be_active = true;
-        self.revisions.running = instance.build;
+        let build = instance.build;
+        self.retry_failed_program(build, cluster);
+        self.revisions.running = build;
         self.route.holder = Some(placement);
         if self.get_open_trial().is_some() && cluster.is_version_4() {
             self.trial.iter_mut().for_each(|trial| trial.started_at_ms = cluster.time_ms);
@@ -327,6 +333,7 @@ impl ServiceRecord {
     }
 
     pub(super) fn advance_takeover(&mut self, cluster: &mut Cluster) {
+        self.settle_withheld_start();
         if !self.recovery.is_holder_missing() || self.get_probe().is_none_or(|it| it.pid.is_some())
         {
             self.stop_probe();

@@ -1,5 +1,7 @@
 //! Follows the target of a move after its activation, and charges its loss to the move's operation.
 
+pub(super) mod failed_programs;
+
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{MoveMode, MoveOutcome, OperationId};

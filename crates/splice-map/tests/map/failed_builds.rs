@@ -7,6 +7,8 @@ use splice_map::Command;
 
 use crate::{fleet::*, revisions::*, rollouts::*};
 
+mod withheld_starts;
+
 #[test]
 fn only_a_rollout_deploys_a_failed_revision() {
     for deployment in [build_rollout(), build_reshuffle()] {
@@ -38,16 +40,14 @@ fn only_a_rollout_deploys_a_failed_revision() {
 #[test]
 fn only_a_rollout_deploys_a_failed_program() {
     let mut fleet = Fleet::with_programs(5, Some("h0"));
-    fleet.program_digest = Some(2);
-    for _ in 0..2 {
-        assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
-    }
+    fleet.fail_replaced_program();
+    assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
     let survivor = fleet.list_holders(|it| !is_replaced(it)).remove(0).service_name;
     for force in [false, true] {
         let request = MoveRequest { force, ..build_move(&survivor) };
         assert_contains(fleet.run_move(request).reason, "has failed a trial");
     }
-    assert_eq!((fleet.count_takeovers(), fleet.list_holders(is_replaced).len()), (1, 1));
+    assert_eq!((fleet.count_takeovers(), fleet.list_holders(is_replaced).len()), (1, 0));
     assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
     assert_eq!(fleet.list_holders(is_replaced).len(), 5);
 }
@@ -189,23 +189,6 @@ fn service_that_finishes_or_is_deleted_fails_no_operation() {
         assert!(operation.has_succeeded() && operation.finished_at_ms.is_some(), "{operation:?}");
         assert_eq!(operation.total_count, 1);
     }
-}
-
-#[test]
-fn only_a_terminating_holder_moves_to_a_failed_program() {
-    let mut fleet = Fleet::with_programs(5, Some("h0"));
-    fleet.program_digest = Some(2);
-    assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
-    let name = fleet.list_holders(|it| !is_replaced(it)).remove(0).service_name;
-    let (Service { service_id, epoch, .. }, holder) =
-        (fleet.get_service(&name), fleet.get_holder(&name));
-    let step = splice_map::RecoveryStep::MoveUnreachableHolder { service_id, epoch };
-    fleet.apply(step.into()).unwrap();
-    fleet.run_until_idle();
-    assert_eq!(fleet.get_holder(&name), holder);
-    fleet.report(holder.instance_id, InstanceReport::MoveRequested);
-    fleet.run_until_idle();
-    assert_ne!(fleet.get_holder(&name), holder);
 }
 
 #[test]

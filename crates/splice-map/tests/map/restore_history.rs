@@ -142,8 +142,7 @@ fn policy_keeps_a_halt_or_resumption_from_after_the_backup() {
 fn program_that_failed_after_the_backup_stays_failed() {
     let mut fleet = Fleet::with_programs(3, Some("h0"));
     let backup = fleet.map.encode_snapshot();
-    fleet.program_digest = Some(2);
-    assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
+    fleet.fail_replaced_program();
     restore_at_once(&mut fleet, &backup);
     let survivor = fleet.list_holders(|it| !is_replaced(it)).remove(0).service_name;
     assert_contains(fleet.run_move(build_move(&survivor)).reason, "has failed a trial");

@@ -71,6 +71,17 @@ impl Fleet {
         operation
     }
 
+    /// Lets the program 2 fail in an evacuation of `h0`, and leaves it installed. Its canary restarts
+    /// while the program 1 is back.
+    pub fn fail_replaced_program(&mut self) {
+        self.program_digest = Some(2);
+        let id = self.start_operation(build_evacuation()).operation_id.unwrap();
+        assert!(!self.finish_operation(id, is_replaced).has_succeeded());
+        self.program_digest = Some(1);
+        self.run_until_idle();
+        self.program_digest = Some(2);
+    }
+
     pub fn set_policy(&mut self, interval_ms: u64) {
         let policy = Some(ReshufflePolicy { interval_ms, ..ReshufflePolicy::default() });
         self.apply(Command::SetPolicy(PolicyUpdate { policy, expected_version: None })).unwrap();
@@ -173,8 +184,7 @@ fn canary_whose_exit_overtakes_the_release_halts_its_operation() {
 #[test]
 fn evacuation_tests_a_replaced_program_on_a_canary() {
     let mut fleet = Fleet::with_programs(20, Some("h0"));
-    fleet.program_digest = Some(2);
-    assert!(!fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());
+    fleet.fail_replaced_program();
     assert_eq!(fleet.count_takeovers(), 1);
     fleet.program_digest = Some(3);
     assert!(fleet.run_operation(build_evacuation(), is_replaced).has_succeeded());

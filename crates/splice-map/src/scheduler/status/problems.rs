@@ -256,6 +256,12 @@ impl ProblemList {
 
     fn check_move_blockers(&mut self, observation: Observation) {
         for service in observation.map.services.values() {
+            if let Some(cause) = service.get_holder().and(service.describe_withheld_start()) {
+                let name = &service.spec.name;
+                let message =
+                    format!("service {name} cannot move before its holder exits: {cause}");
+                self.add_problem(Critical, ProblemKind::MovesBlocked, name, message);
+            }
             if let Some(cause) = service.find_any_refusal() {
                 let name = &service.spec.name;
                 let message = format!("service {name} moves only with --force: {cause}");

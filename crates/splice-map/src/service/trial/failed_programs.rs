@@ -1,0 +1,147 @@
+//! Keeps a program that has failed a trial from starting, unless a rollout deploys it.
+//!
+//! A revision names paths, so any start may find a failed program in place of the running one. A
+//! start that can be refused is refused. The others are *withheld*: they are repeated on one host
+//! after another, until one has other files.
+
+use serde::{Deserialize, Serialize};
+use splice_api::{Directive, OperationId};
+use splice_proto::id::{Epoch, InstanceId};
+
+use super::{Trial, TrialSubject};
+use crate::{
+    service::{Build, InstanceRecord, InstanceRole, MoveGoal, MoveRecord, ServiceRecord},
+    state::Cluster,
+};
+
+/// The delay between starts once every host with room has been tried.
+const RETRY_DELAY_MS: u64 = 1_000;
+
+/// The search for a host on which the next holder can start.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct WithheldStart {
+    /// The hosts of this round that had a failed program.
+    pub hosts: Vec<String>,
+    is_first_round_complete: bool,
+}
+
+impl WithheldStart {
+    /// Returns the delay of the next start. The scheduler repeats a host only if no other has room.
+    fn add_host(&mut self, host: String) -> u64 {
+        if self.hosts.contains(&host) {
+            self.hosts.clear();
+            self.is_first_round_complete = true;
+        }
+        self.hosts.push(host);
+        if self.is_first_round_complete { RETRY_DELAY_MS } else { 0 }
+    }
+}
+
+impl ServiceRecord {
+    /// Returns whether `instance` must not start with the program of `digest`.
+    pub fn is_program_forbidden(
+        &self,
+        instance: &InstanceRecord,
+        digest: u64,
+        cluster: &Cluster,
+    ) -> bool {
+        // A new service has no other program.
+        self.is_failed_replacement(digest, cluster)
+            && self.holder_epoch != Epoch(0)
+            && (matches!(self.get_role(instance), InstanceRole::Replica | InstanceRole::Probe)
+                || self.find_rollout(instance.build).is_none())
+    }
+
+    /// Returns whether `digest` has failed a trial, and is not what the service runs.
+    pub fn is_failed_replacement(&self, digest: u64, cluster: &Cluster) -> bool {
+        cluster.is_version_5()
+            && cluster.failed_programs.contains(&digest)
+            && digest != self.revisions.running.program_digest
+    }
+
+    /// Stops an instance whose program is forbidden, without blaming its host. Returns `None` for
+    /// the target of a move that can be refused instead.
+    pub fn withhold_start(&mut self, instance_id: InstanceId, cluster: &mut Cluster) -> Option<()> {
+        let host = self.get_instance(instance_id)?.host.clone();
+        let reason = self.describe_failed_program(&host);
+        match self.find_role(instance_id)? {
+            InstanceRole::Replica => _ = self.fail_replica(reason, cluster),
+            InstanceRole::NextReplica => _ = self.fail_next_replica(&reason, cluster),
+            InstanceRole::Candidate if self.route.holder.is_some() => {
+                let can_wait = |it: &&MoveRecord| it.get_deadline_ms() > Some(cluster.time_ms);
+                let move_id = self.get_active_move().filter(can_wait)?.id();
+                let delay_ms = self.recovery.withheld_start.get_or_insert_default().add_host(host);
+                let record = self.requeue_move(move_id)?;
+                (record.due_at_ms, record.status.reason) =
+                    (cluster.time_ms + delay_ms, Some(reason));
+            }
+            InstanceRole::Candidate => {
+                let delay_ms = self.recovery.withheld_start.get_or_insert_default().add_host(host);
+                self.recovery.launch_due_at_ms = cluster.time_ms + delay_ms;
+                self.apply_queued_revision();
+            }
+            _ => {}
+        }
+        self.deactivate_instance(instance_id, Directive::Stop);
+        Some(())
+    }
+
+    /// Returns the cause and the remedy, if the next holder's start is withheld.
+    pub fn describe_withheld_start(&self) -> Option<String> {
+        let host = self.recovery.withheld_start.as_ref()?.hosts.iter().min()?;
+        Some(self.describe_failed_program(host))
+    }
+
+    /// Ends the search once the service has a holder that stays.
+    pub(in crate::service) fn settle_withheld_start(&mut self) {
+        if self.route.holder.is_some() && self.get_deadline_move().is_none() {
+            self.recovery.withheld_start = None;
+        }
+    }
+
+    /// Puts a failed program on trial again, if a rollout lets a first instance start with `build`.
+    pub(in crate::service) fn retry_failed_program(&mut self, build: Build, cluster: &Cluster) {
+        let digest = build.program_digest;
+        if let Some(operation_id) = self.find_rollout(build)
+            && self.is_failed_replacement(digest, cluster)
+        {
+            self.trial = Some(Box::new(Trial {
+                operation_id: Some(operation_id),
+                subjects: vec![TrialSubject::Program { digest }, TrialSubject::AnyChange],
+                previous: self.revisions.running,
+                started_at_ms: cluster.time_ms,
+                has_passed: false,
+                is_unverified: false,
+            }));
+        }
+    }
+
+    fn describe_failed_program(&self, host: &str) -> String {
+        format!(
+            "the program on host {host} has failed a trial: replace it, or deploy it with `splice \
+             rollout start --service {}`",
+            self.spec.name
+        )
+    }
+
+    fn iter_rollout_moves(&self) -> impl Iterator<Item = (OperationId, MoveGoal)> {
+        let unfinished =
+            self.moves.iter().filter(|it| it.status.outcome.is_none() && !it.is_cancelled);
+        unfinished.filter_map(|it| Some((it.status.operation_id?, it.goal)))
+    }
+
+    /// Returns the unfinished rollout that deploys whatever files the revision of `build` names.
+    fn find_rollout(&self, build: Build) -> Option<OperationId> {
+        let goals = [MoveGoal::ReplaceProgram, MoveGoal::Deploy(build.revision_index)];
+        self.iter_rollout_moves().find(|(_, goal)| goals.contains(goal)).map(|(id, _)| id)
+    }
+
+    /// Lets a rollout's revision start, because the holder that it waits for cannot.
+    fn apply_queued_revision(&mut self) {
+        let goal = self.iter_rollout_moves().find(|(_, goal)| matches!(goal, MoveGoal::Deploy(_)));
+        if let Some((_, MoveGoal::Deploy(index))) = goal {
+            (self.revisions.running.revision_index, self.trial) = (index, None);
+            self.revisions.clear_failure(index);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Starts that cannot be refused, on hosts where a failed program has replaced the running one.
+
+use splice_api::*;
+use splice_map::Command;
+
+use crate::{fleet::*, revisions::*, rollouts::*};
+
+/// Longer than the start timeout and the queue timeout.
+const LONG_WAIT_MS: u64 = 70_000;
+
+fn create_fleet() -> Fleet {
+    let mut fleet = Fleet::with_programs(3, Some("h0"));
+    fleet.fail_replaced_program();
+    fleet
+}
+
+/// Runs while only `intact_host` has the program 1, and checks that no instance may run another.
+fn run_with_intact_host(fleet: &mut Fleet, intact_host: &str, duration_ms: u64) {
+    for _ in 0..duration_ms / TICK_MS {
+        fleet.tick();
+        for (host, instance) in fleet.list_instances() {
+            assert!(!is_replaced(&instance) || instance.directive != Directive::Run);
+            fleet.program_digest = Some(if host == intact_host { 1 } else { 2 });
+            fleet.step_instance(&host, &instance);
+        }
+    }
+    fleet.program_digest = Some(2);
+}
+
+fn run_withheld(fleet: &mut Fleet, duration_ms: u64) {
+    run_with_intact_host(fleet, "", duration_ms);
+}
+
+fn crash_holder(fleet: &mut Fleet, name: &str) {
+    fleet.report_exit(fleet.get_holder(name).instance_id);
+    run_withheld(fleet, 2_000);
+    assert_eq!(fleet.get_service(name).holder, None);
+}
+
+fn find_problem(fleet: &Fleet, kind: ProblemKind) -> Option<String> {
+    fleet.get_status().problems.into_iter().find(|it| it.kind == kind).map(|it| it.message)
+}
+
+#[test]
+fn restart_waits_until_any_host_has_the_running_program() {
+    for intact_host in ["h1", "h2", "h3"] {
+        let mut fleet = create_fleet();
+        crash_holder(&mut fleet, "s0");
+        run_withheld(&mut fleet, LONG_WAIT_MS);
+        let problem = find_problem(&fleet, ProblemKind::ServiceUnavailable);
+        assert_contains(problem, "`splice rollout start --service s0`");
+
+        run_with_intact_host(&mut fleet, intact_host, 6_000);
+        assert_eq!(fleet.get_holder("s0").host, intact_host);
+        for kind in [ProblemKind::HostQuarantined, ProblemKind::CrashLoop] {
+            assert_eq!(find_problem(&fleet, kind), None);
+        }
+    }
+}
+
+#[test]
+fn first_round_of_hosts_has_no_delay() {
+    for intact_host in ["h1", "h2", "h3"] {
+        let mut fleet = create_fleet();
+        fleet.report_exit(fleet.get_holder("s0").instance_id);
+        run_with_intact_host(&mut fleet, intact_host, 900);
+        assert_eq!(fleet.get_holder("s0").host, intact_host);
+    }
+}
+
+#[test]
+fn restart_by_an_operator_does_not_deploy_a_failed_program() {
+    let mut fleet = create_fleet();
+    fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
+    run_withheld(&mut fleet, 5_000);
+    assert_eq!(fleet.get_service("s0").holder, None);
+}
+
+#[test]
+fn rollout_puts_the_program_of_a_withheld_restart_on_trial() {
+    let mut fleet = Fleet::with_programs(1, Some("h0"));
+    fleet.fail_replaced_program();
+    crash_holder(&mut fleet, "s0");
+    fleet.start_operation(build_rollout());
+    fleet.run_until_idle();
+    assert!(fleet.get_service("s0").is_on_trial);
+    crash_holder(&mut fleet, "s0");
+
+    assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
+    fleet.run_for(LONG_WAIT_MS);
+    assert!(!fleet.get_service("s0").is_on_trial);
+    assert_eq!(fleet.list_holders(is_replaced).len(), 1);
+}
+
+#[test]
+fn rollout_of_another_revision_does_not_start_the_failed_program() {
+    let mut fleet = create_fleet();
+    fleet.set_command(0..1, "fixed");
+    crash_holder(&mut fleet, "s0");
+    fleet.start_operation(build_rollout());
+    for _ in 0..3_000 / TICK_MS {
+        fleet.tick();
+        for (host, instance) in fleet.list_instances() {
+            assert!(!is_replaced(&instance));
+            fleet.program_digest = Some(if instance.command == ["fixed"] { 3 } else { 2 });
+            fleet.step_instance(&host, &instance);
+        }
+    }
+    assert_eq!(fleet.count_holders("fixed"), 1);
+}
+
+#[test]
+fn terminating_holder_waits_for_a_host_with_its_program() {
+    let mut fleet = create_fleet();
+    let (holder, takeover_count) = (fleet.get_holder("s0"), fleet.count_takeovers());
+    let step = splice_map::RecoveryStep::MoveUnreachableHolder {
+        service_id: fleet.get_service("s0").service_id,
+        epoch: fleet.get_service("s0").epoch,
+    };
+    fleet.apply(step.into()).unwrap();
+    fleet.run_until_idle();
+    fleet.report(holder.instance_id, InstanceReport::MoveRequested);
+    run_withheld(&mut fleet, 10_000);
+    assert_eq!(fleet.get_holder("s0"), holder);
+    assert_contains(fleet.get_status().moves[0].reason.clone(), "has failed a trial");
+
+    let intact_host = if holder.host == "h3" { "h2" } else { "h3" };
+    run_with_intact_host(&mut fleet, intact_host, 6_000);
+    assert_eq!(fleet.get_holder("s0").host, intact_host);
+    assert_eq!(fleet.count_takeovers(), takeover_count);
+}
+
+#[test]
+fn replica_does_not_run_a_failed_program() {
+    let mut fleet = create_fleet();
+    let update = ServiceUpdate { replicas: Some(1), ..Default::default() };
+    fleet.apply(Command::UpdateService { name: "s0".to_owned(), update }).unwrap();
+    run_withheld(&mut fleet, 5_000);
+    assert_contains(find_problem(&fleet, ProblemKind::ServiceUnprotected), "has failed a trial");
+    fleet.program_digest = Some(1);
+    fleet.run_for(LONG_WAIT_MS);
+    assert_eq!(fleet.get_service("s0").unprotected_reason, None);
+}

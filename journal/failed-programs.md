@@ -1,0 +1,32 @@
+# Starts that find a failed program
+
+**Problem.** A revision names paths. An operator overwrote a program, its canary died, and the rollout halted. Then another service of that
+program crashed, and restarted with the failed build. So did the canary itself, a replica, and the target of a move after SIGTERM.
+A fixer of rollouts, a model, found it in release 0.4.0, which listed it as a known issue.
+
+## The default: withhold the start
+
+Control decides, because only it knows which programs have failed. It never approves the digest that the agent reports.
+
+| option | result |
+|---|---|
+| Start it, as in 0.4.0 | One crash after another deploys the failed build, with no trial. |
+| Let the instance wait while its agent polls the files | No other host is tried. An agent of 0.4.0 never polls, and the start timeout would quarantine a healthy host. |
+| Count it as a failed start | The same quarantine, a backoff of up to 30 s after the files are back, and a false crash loop in `status`. |
+| Stop the instance, and try the hosts in turn | Chosen. The first round has no delay, which covers an incomplete installation. Then one start is tried each second. |
+
+**Cost.** One canary's death, even by an unrelated kill, keeps every crashed service of that program down until an operator acts. A holder that
+got SIGTERM loses its state if nobody does within its timeout. Release 0.4.0 moved that state to the failed program, which had
+just lost another service's.
+
+Three cases were found only by following each command that `status` could name:
+
+- A rollout's move waits for a holder, so `rollout start` did nothing for a service that was down. A queued rollout now permits the first instance,
+  which is put on trial. If that dies too, the start is withheld again.
+- A rollout of a *corrected revision* must not permit the old revision's failed files. Its revision is applied first.
+- A move remembers the digest that an earlier attempt found. If that has failed since, the agent would see no difference, and ask nobody.
+
+A service that already runs the program keeps it, and a new service has no other. A replica that started before the failure is
+still promoted, because the alternative is the loss of the state.
+
+**Tests.** `failed_builds/withheld_starts.rs` in `splice-map`, and `tests/test_failed_programs.py`.
