@@ -238,3 +238,17 @@ def test_stopping_the_instances_of_a_host_moves_their_services(tmp_path: Path) -
         run_splice("agent", f"--config={agent.config_file}", "--stop-instances")
         for service in cluster.run_json("service", "list"):
             assert (service["holder"]["host"], service["generation"]) == ("host-2", 1)
+
+
+def test_bare_name_is_found_in_the_service_path_and_then_in_the_agent_path(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    command = [f"--env=PATH={tmp_path}", *wrap_ledger('echo "agent $PATH" > origin')]
+    directory = create_service(cluster, "agent-path", *command, host="host-2")
+    assert (directory / "origin").read_text() == f"agent {tmp_path}\n"
+
+    shell = tmp_path / "sh"
+    shell.write_text(f"#!/bin/sh\necho service > origin\nexec {SPLICE_BINARY} example ledger\n")
+    shell.chmod(0o755)
+    directory = create_service(cluster, "service-path", *command, host="host-2")
+    assert (directory / "origin").read_text() == "service\n"

@@ -11,4 +11,4 @@ reshuffle policy no longer moved the service.
 
 **Test.** `comment_or_message_adds_no_data_file`.
 
-**Open again** for a comment that contains a whole import (`tests/known_bugs/scripts/commented_import_stops_policy_moves.py`). Removing comments [hid real imports](backtick-hides-import.md), which is worse.
+A comment that contains a whole import needed [a parser](../javascript-imports.md).

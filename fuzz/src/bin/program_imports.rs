@@ -22,5 +22,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let path = Path::new(names[usize::from(selector) % names.len()]);
     fs::write(path, contents).unwrap();
     libraries::read_imports(path, libraries::ImportRules::Current);
-    libraries::read_imports(path, libraries::ImportRules::Release0_3);
+    libraries::read_imports(path, libraries::ImportRules::Release0_4);
 });

@@ -4,8 +4,8 @@
 //! never agree on a program. A library that is missed is still subject to the watch of tried builds.
 
 // The fuzz crate includes this file by its path, which changes the default.
-#[path = "libraries/release_0_3.rs"]
-mod release_0_3;
+#[path = "libraries/javascript.rs"]
+mod javascript;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -21,6 +21,7 @@ use object::{Object, ObjectSection, ReadCache, elf};
 use regex::Regex;
 use splice_api::AgentInstance;
 
+use self::javascript::list_node_imports;
 use super::{ProgramFile, open_file};
 
 /// The files nearest to the program count, up to this number.
@@ -39,16 +40,6 @@ static PYTHON_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
     ))
     .expect("the pattern is valid")
 });
-/// Also matches inside a comment or a literal. Only a parser could exclude those without hiding a
-/// real import, because a `/` may start a regular expression that contains a quote.
-static NODE_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = concat!(
-        r"(?-u:\b)(?:(?:import|export)(?-u:\b)(?:[\w$,*]|GAP)*(?:\{(?:[^{}(]|GAP)*\}GAP*)?",
-        r#"fromGAP*["']|importGAP*["']|(?:require|import)GAP*\(GAP*["'`])([^"'`\s]+)["'`]"#
-    );
-    let space_or_comment = r"(?:\s|//.*\n|/\*(?:[^*]|\*+[^*/])*\*+/)";
-    Regex::new(&pattern.replace("GAP", space_or_comment)).expect("the pattern is valid")
-});
 static PACKAGE_ENTRY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""([\w./-]+\.[cm]?js)""#).expect("the pattern is valid"));
 static WRAPPED_PROGRAM: LazyLock<Regex> = LazyLock::new(|| {
@@ -60,7 +51,8 @@ static WRAPPED_PROGRAM: LazyLock<Regex> = LazyLock::new(|| {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ImportRules {
     Current,
-    Release0_3,
+    /// Also counts the imports in the comments and literals of JavaScript.
+    Release0_4,
 }
 
 /// What a file names as a dependency.
@@ -79,7 +71,6 @@ pub(super) enum Import {
 }
 
 struct Resolver {
-    rules: ImportRules,
     python_roots: Vec<PathBuf>,
     node_roots: Vec<PathBuf>,
     library_roots: Vec<PathBuf>,
@@ -97,10 +88,9 @@ struct Resolver {
 pub(super) fn list_libraries(
     assignment: &AgentInstance,
     programs: &[ProgramFile],
-    rules: ImportRules,
     get_imports: impl Fn(&ProgramFile) -> Arc<[Import]>,
 ) -> Vec<ProgramFile> {
-    let mut resolver = Resolver::new(assignment, programs, rules);
+    let mut resolver = Resolver::new(assignment, programs);
     // As in `python -m app` and `uvicorn app:api`.
     for module in assignment.command.iter().filter_map(|word| word.split(':').next()) {
         if module.chars().all(|it| it.is_alphanumeric() || "_.".contains(it)) {
@@ -121,10 +111,7 @@ pub(super) fn list_libraries(
         let path = if imports.is_empty() { None } else { file.0.canonicalize().ok() };
         if let Some(directory) = path.as_deref().and_then(Path::parent) {
             // An entry script has no extension.
-            if rules == ImportRules::Current
-                && index < programs.len()
-                && imports.iter().any(|it| matches!(it, Import::Python(_)))
-            {
+            if index < programs.len() && imports.iter().any(|it| matches!(it, Import::Python(_))) {
                 resolver.add_python_roots([directory.to_owned()]);
             }
             imports.iter().for_each(|import| resolver.add_import(import, directory));
@@ -135,26 +122,28 @@ pub(super) fn list_libraries(
 }
 
 pub(super) fn read_imports(path: &Path, rules: ImportRules) -> Option<Vec<Import>> {
-    if rules == ImportRules::Release0_3 {
-        return release_0_3::read_imports(path);
-    }
+    // Parsing every package would delay a start by seconds, and packages import no changing data.
+    let is_package = path.components().any(|it| it.as_os_str() == "node_modules");
+    let should_parse = rules == ImportRules::Current && !is_package;
     let file = open_file(path).ok()?;
     let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
     Some(match &*extension {
         "py" => list_python_imports(&read_source(file)?),
-        "cjs" | "cts" | "js" | "mjs" | "mts" | "ts" => list_node_imports(&read_source(file)?),
+        "cjs" | "cts" | "js" | "mjs" | "mts" | "ts" => {
+            list_node_imports(&read_source(file)?, should_parse)
+        }
         _ if path.ends_with("package.json") => list_package_entries(&read_source(file)?),
         _ if has_prefix(&file, &elf::ELFMAG) => read_needed_libraries(file)?,
         "sh" => list_wrapped_programs(&read_source(file)?),
         _ if extension.is_empty() || has_prefix(&file, b"#!") => {
-            list_script_imports(&read_source(file)?)
+            list_script_imports(&read_source(file)?, should_parse)
         }
         _ => Vec::new(),
     })
 }
 
 /// Lists the imports of a script whose name tells no language. Without a shebang it may have any.
-fn list_script_imports(source: &str) -> Vec<Import> {
+fn list_script_imports(source: &str, should_parse: bool) -> Vec<Import> {
     let shebang = get_shebang(source);
     let may_run_with =
         |names: &[&str]| shebang.is_none_or(|line| names.iter().any(|name| line.contains(name)));
@@ -164,7 +153,7 @@ fn list_script_imports(source: &str) -> Vec<Import> {
         imports.extend(list_python_imports(source));
     }
     if may_run_with(&["node", "tsx", "deno", "bun"]) {
-        imports.extend(list_node_imports(source));
+        imports.extend(list_node_imports(source, should_parse));
     }
     imports
 }
@@ -172,14 +161,8 @@ fn list_script_imports(source: &str) -> Vec<Import> {
 fn list_python_imports(source: &str) -> Vec<Import> {
     let interpreter = get_shebang(source).and_then(|line| line.split_whitespace().next());
     let mut imports = Vec::from_iter(interpreter.map(|path| Import::Interpreter(path.into())));
-    imports.extend(list_matched_modules(&PYTHON_IMPORT, &PYTHON_COMMENT.replace_all(source, " ")));
-    imports
-}
-
-/// The first group of `pattern` is a Python package, and a later one lists names in it.
-fn list_matched_modules(pattern: &Regex, source: &str) -> Vec<Import> {
-    let mut imports = Vec::new();
-    for found in pattern.captures_iter(source) {
+    // The first group is a package, and a later one lists names in it.
+    for found in PYTHON_IMPORT.captures_iter(&PYTHON_COMMENT.replace_all(source, " ")) {
         let package = found.get(1).map_or("", |it| it.as_str());
         let separator = if package.is_empty() || package.ends_with('.') { "" } else { "." };
         let names = found.get(2).or(found.get(3)).map_or("", |it| it.as_str());
@@ -188,10 +171,6 @@ fn list_matched_modules(pattern: &Regex, source: &str) -> Vec<Import> {
         imports.extend(names.map(|name| Import::Python(format!("{package}{separator}{name}"))));
     }
     imports
-}
-
-fn list_node_imports(source: &str) -> Vec<Import> {
-    NODE_IMPORT.captures_iter(source).map(|it| Import::Node(it[1].into())).collect()
 }
 
 fn list_package_entries(source: &str) -> Vec<Import> {
@@ -241,7 +220,7 @@ fn read_needed_libraries(file: File) -> Option<Vec<Import>> {
 }
 
 impl Resolver {
-    fn new(assignment: &AgentInstance, programs: &[ProgramFile], rules: ImportRules) -> Self {
+    fn new(assignment: &AgentInstance, programs: &[ProgramFile]) -> Self {
         let working_directory = assignment.working_directory.as_deref().map(PathBuf::from);
         let list_roots = |variable: &str| -> Vec<_> {
             let value = (assignment.environment.get(variable).map(Into::into))
@@ -255,10 +234,8 @@ impl Resolver {
             .filter_map(|(path, _)| Some(path.canonicalize().ok()?.parent()?.to_owned()))
             .collect();
         python_roots.extend(working_directory.clone().into_iter().chain(list_roots("PYTHONPATH")));
-        python_roots
-            .extend(programs.iter().filter_map(|it| list_package_roots(&it.0, rules)).flatten());
+        python_roots.extend(programs.iter().filter_map(|it| list_package_roots(&it.0)).flatten());
         Self {
-            rules,
             python_roots,
             node_roots: list_roots("NODE_PATH"),
             library_roots: list_roots("LD_LIBRARY_PATH"),
@@ -276,7 +253,7 @@ impl Resolver {
         match import {
             Import::Python(name) => self.add_python_module(name, directory),
             Import::Interpreter(path) => {
-                self.add_python_roots(list_package_roots(path, self.rules).unwrap_or_default())
+                self.add_python_roots(list_package_roots(path).unwrap_or_default())
             }
             Import::Node(name) if name.starts_with(['.', '/']) => {
                 self.add_node_file(&directory.join(name))
@@ -348,9 +325,7 @@ impl Resolver {
         let is_package = path.is_dir();
         self.visited_modules.insert(path.into(), is_package);
         self.add_file(path.with_extension("py"));
-        if self.rules == ImportRules::Current {
-            self.add_extension_modules(path);
-        }
+        self.add_extension_modules(path);
         if is_package {
             self.add_file(path.join("__init__.py"));
         }
@@ -374,12 +349,10 @@ impl Resolver {
             candidate.push(suffix);
             self.add_file(candidate.into());
         }
-        if self.rules == ImportRules::Current {
-            self.add_file(path.join("index.ts"));
-            // TypeScript imports a source by the name of its output.
-            if has_extension(&path, "js") && !path.exists() {
-                self.add_file(path.with_extension("ts"));
-            }
+        self.add_file(path.join("index.ts"));
+        // TypeScript imports a source by the name of its output.
+        if has_extension(&path, "js") && !path.exists() {
+            self.add_file(path.with_extension("ts"));
         }
     }
 
@@ -408,15 +381,12 @@ fn normalize_path(path: &Path) -> PathBuf {
 
 /// Returns the packages of the Python virtual environment that contains `executable`, and the
 /// directories that its `.pth` files add, as for an editable installation.
-fn list_package_roots(executable: &Path, rules: ImportRules) -> Option<Vec<PathBuf>> {
+fn list_package_roots(executable: &Path) -> Option<Vec<PathBuf>> {
     let root = executable.parent()?.parent().filter(|root| root.join("pyvenv.cfg").exists())?;
     let candidates =
         list_directory(&root.join("lib")).into_iter().map(|it| it.join("site-packages"));
     let site_packages = candidates.filter(|path| path.is_dir()).max()?;
     let mut roots = vec![site_packages.clone()];
-    if rules == ImportRules::Release0_3 {
-        return Some(roots);
-    }
     for path in list_directory(&site_packages).iter().filter(|it| has_extension(it, "pth")) {
         let text = open_file(path).ok().and_then(read_source).unwrap_or_default();
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
