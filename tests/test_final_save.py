@@ -14,6 +14,8 @@ from sidecar_commands import wrap_in_sidecar
 SERVER = """
 import os, pathlib, signal, socket, sys, time
 path = pathlib.Path("state")
+# A move cannot carry this socket.
+unmovable = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 15)
 state = path.read_bytes() if path.exists() else b"empty"
 def save_state(*_):
     time.sleep(float(sys.argv[1]))
@@ -51,6 +53,17 @@ def test_successor_loads_the_final_save(tmp_path: Path, action: str) -> None:
             cluster.run_command("service", "restart", "store")
         cluster.wait_for_new_holder("store", holder)
         assert read_state(cluster, port) == b"saved"
+
+
+def test_save_of_a_refusing_server_ends_before_the_shutdown_timeout(tmp_path: Path) -> None:
+    """The host may power off as soon as the command has returned."""
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS[1:], "--hosts=2") as cluster:
+        port = create_server(cluster, 8, "--save-timeout-ms=12000")
+        assert read_state(cluster, port) == b"empty"
+        result = run_splice(*build_stop_arguments(cluster, "host-1"), "--timeout-s=30", check=False)
+        files = Path(cluster.get_node("host-1").data_directory).rglob("state")
+        assert [path.read_bytes() for path in files] == [b"saved"], result.stderr
+        assert "have lost their state and connections: store" in result.stderr
 
 
 def test_hung_save_ends_at_the_save_timeout(tmp_path: Path) -> None:

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io,
     path::PathBuf,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -20,6 +20,7 @@ use super::policy::Answer;
 use crate::{
     descendants::{ExitedInstance, is_descendant},
     directory::{LAUNCH_FILE_NAME, load_json},
+    final_saves::read_save_timeout,
     process::{Process, iter_pids},
 };
 
@@ -82,6 +83,10 @@ impl TrackedInstance {
             self.only_copy_file =
                 rustix::fs::open(&path, flags, Mode::empty()).ok().map(File::from);
         }
+    }
+
+    pub fn read_save_timeout(&self) -> Duration {
+        read_save_timeout(&self.directory)
     }
 
     /// Returns whether the instance holds its service, or did when it exited.

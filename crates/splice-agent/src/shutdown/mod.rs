@@ -170,7 +170,6 @@ impl Shutdown {
 
     async fn apply_actions(&mut self, processes: &Processes) -> Result<()> {
         let elapsed = self.start_time.elapsed();
-        let remaining_ms = self.deadlines.stop.saturating_sub(elapsed).as_millis() as u64;
         let mut terminating_count = (self.instances.values())
             .filter(|it| it.signalled >= Signalled::Once && it.has_only_copy())
             .count();
@@ -179,20 +178,22 @@ impl Shutdown {
             let Some(process) = processes.get(&instance_id) else { continue };
             let is_unsignalled = instance.signalled < Signalled::Once;
             let answer_age = instance.answer_change_time.elapsed();
-            let should_signal =
-                match self.deadlines.choose_action(instance.answer, answer_age, elapsed) {
-                    Action::Report if is_unsignalled => {
-                        reports.push(AgentReport::ShutdownStarted { instance_id, remaining_ms });
-                        false
-                    }
-                    Action::Report | Action::Wait => false,
-                    Action::TerminateInTurn if is_unsignalled && instance.has_only_copy() => {
-                        terminating_count += 1;
-                        terminating_count <= MAX_TERMINATING_HOLDERS || self.has_termination_failed
-                    }
-                    Action::Terminate | Action::TerminateInTurn => is_unsignalled,
-                    Action::Stop => instance.signalled < Signalled::Twice,
-                };
+            let deadlines = self.deadlines.reserve_save_time(instance.read_save_timeout());
+            let remaining_ms = deadlines.stop.saturating_sub(elapsed).as_millis() as u64;
+            let should_signal = match deadlines.choose_action(instance.answer, answer_age, elapsed)
+            {
+                Action::Report if is_unsignalled => {
+                    reports.push(AgentReport::ShutdownStarted { instance_id, remaining_ms });
+                    false
+                }
+                Action::Report | Action::Wait => false,
+                Action::TerminateInTurn if is_unsignalled && instance.has_only_copy() => {
+                    terminating_count += 1;
+                    terminating_count <= MAX_TERMINATING_HOLDERS || self.has_termination_failed
+                }
+                Action::Terminate | Action::TerminateInTurn => is_unsignalled,
+                Action::Stop => instance.signalled < Signalled::Twice,
+            };
             if should_signal {
                 let pids = sdk_pids.take().map_or_else(list_sdk_pids, Ok)?;
                 instance.send_signal(process, sdk_pids.insert(pids));

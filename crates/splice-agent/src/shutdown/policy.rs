@@ -53,6 +53,13 @@ impl Deadlines {
         Self { terminate: stop - MAX_FORCED_PERIOD.min(timeout / 4), stop, end }
     }
 
+    /// Returns the deadlines of a server that needs `save_timeout` after its stop. Its move keeps
+    /// at least half of the time.
+    pub fn reserve_save_time(self, save_timeout: Duration) -> Self {
+        let reserve = save_timeout.min(self.stop / 2);
+        Self { terminate: self.terminate - reserve, stop: self.stop - reserve, end: self.end }
+    }
+
     /// Returns the action at `elapsed`, for an instance whose `answer` is unchanged for `answer_age`.
     pub fn choose_action(&self, answer: Answer, answer_age: Duration, elapsed: Duration) -> Action {
         use ShutdownState::*;
@@ -96,6 +103,15 @@ mod tests {
             let times_s = [Action::Terminate, Action::Stop]
                 .map(|action| find_action_time_s(timeout_s, answer, action));
             assert_eq!(times_s, expected.map(Some));
+        }
+    }
+
+    #[test]
+    fn save_takes_at_most_half_of_the_time() {
+        for (save_timeout_s, expected) in [(0, [555, 585]), (90, [465, 495]), (3_600, [262, 292])] {
+            let deadlines = Deadlines::new(Duration::from_secs(600))
+                .reserve_save_time(Duration::from_secs(save_timeout_s));
+            assert_eq!([deadlines.terminate, deadlines.stop].map(|it| it.as_secs()), expected);
         }
     }
 
