@@ -17,7 +17,22 @@ pub struct ProgramOptions {
     pub init_pid: i32,
     /// The directory that the agent made for this instance, as the program names it.
     pub working_directory: Option<PathBuf>,
+    pub paths: PathOptions,
     pub create_socket: SocketFactory,
+}
+
+/// Classes of the host's paths. A change of a path in none of them refuses moves. Each path is
+/// canonical and includes what is below it, unless a longer path has another class.
+#[derive(Clone, Debug, Default)]
+pub struct PathOptions {
+    /// Every host has the same files there.
+    pub shared: Vec<PathBuf>,
+    /// What the program writes there may stay behind.
+    pub disposable: Vec<PathBuf>,
+    /// What the program creates there moves with it.
+    pub temporary: Vec<PathBuf>,
+    /// Exceptions from `temporary`.
+    pub persistent: Vec<PathBuf>,
 }
 
 /// A process tree that can move. Keep it until the tree has exited: its thread answers the

@@ -1,7 +1,7 @@
 //! Finds what has changed in the directory since the previous round.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs::{self, File, Metadata},
     io::{self, ErrorKind, Read},
     os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt},
@@ -9,7 +9,10 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use rustix::fs::OFlags;
+use rustix::{
+    fs::OFlags,
+    process::{getegid, geteuid},
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
@@ -28,6 +31,8 @@ pub struct MirrorSource {
     /// What the target has, by relative path. A directory precedes its entries.
     nodes: BTreeMap<PathBuf, Node>,
     next_file_id: u64,
+    /// `None` for all entries.
+    selected_paths: Option<BTreeSet<PathBuf>>,
 }
 
 struct Node {
@@ -47,7 +52,14 @@ type Sender<'a, E> = dyn FnMut(&Path, Change) -> Result<(), E> + 'a;
 
 impl MirrorSource {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, nodes: BTreeMap::new(), next_file_id: 0 }
+        Self { root, nodes: BTreeMap::new(), next_file_id: 0, selected_paths: None }
+    }
+
+    /// Limits the next rounds to the relative `paths` and their ancestors, for a directory that
+    /// other programs use too. The root and those ancestors belong to the target's user, and the
+    /// root keeps the target's attributes.
+    pub fn select_paths(&mut self, paths: impl IntoIterator<Item = PathBuf>) {
+        self.selected_paths = Some(paths.into_iter().collect());
     }
 
     /// Copies one round. A write through a shared mapping changes no time, so the files with
@@ -86,7 +98,14 @@ impl MirrorSource {
         // Each change of an entry has also changed the time of its directory on the target.
         let paths = changed_paths.into_iter().chain(&touched_directories).collect::<HashSet<_>>();
         for (path, (_, metadata)) in listing.iter().filter(|(path, _)| paths.contains(path)) {
-            let attributes = self.read_attributes(path, metadata, &listing[Path::new("")].1)?;
+            let own = (metadata.uid(), metadata.gid());
+            let owner = match &self.selected_paths {
+                None => (listing[Path::new("")].1.uid(), listing[Path::new("")].1.gid()),
+                Some(_) if path.parent().is_none() => continue,
+                Some(paths) if paths.contains(path) => (geteuid().as_raw(), getegid().as_raw()),
+                Some(_) => own,
+            };
+            let attributes = self.read_attributes(path, metadata, owner)?;
             send(path, Change::SetAttributes(attributes))?;
         }
         Ok(())
@@ -106,7 +125,16 @@ impl MirrorSource {
     fn list_entries(&self) -> Result<Listing, MirrorError> {
         let metadata = self.root.metadata().map_err(wrap_error(Path::new("")))?;
         let mut listing = Listing::from([(PathBuf::new(), (Kind::Directory, metadata))]);
-        let mut directories = vec![PathBuf::new()];
+        for path in self.selected_paths.iter().flatten().flat_map(|path| path.ancestors()) {
+            if !listing.contains_key(path)
+                && let Some(metadata) =
+                    ignore_absence(self.root.join(path).symlink_metadata(), path)?
+                && let Some(kind) = self.read_kind(path, &metadata)?
+            {
+                listing.insert(path.into(), (kind, metadata));
+            }
+        }
+        let mut directories = Vec::from_iter(self.selected_paths.is_none().then(PathBuf::new));
         while let Some(directory) = directories.pop() {
             let entries = ignore_absence(fs::read_dir(self.root.join(&directory)), &directory)?;
             for entry in entries.into_iter().flatten() {
@@ -194,7 +222,7 @@ impl MirrorSource {
         &self,
         path: &Path,
         metadata: &Metadata,
-        root: &Metadata,
+        (user_id, group_id): (u32, u32),
     ) -> Result<Attributes, MirrorError> {
         let (full_path, mut extended) = (self.root.join(path), Vec::new());
         for name in ignore_absence(list_user_attributes(&full_path), path)?.unwrap_or_default() {
@@ -205,8 +233,8 @@ impl MirrorSource {
         }
         Ok(Attributes {
             mode: metadata.mode(),
-            user_id: Some(metadata.uid()).filter(|&id| id != root.uid()),
-            group_id: Some(metadata.gid()).filter(|&id| id != root.gid()),
+            user_id: Some(metadata.uid()).filter(|&id| id != user_id),
+            group_id: Some(metadata.gid()).filter(|&id| id != group_id),
             modification_time: (metadata.mtime(), metadata.mtime_nsec()),
             extended,
         })

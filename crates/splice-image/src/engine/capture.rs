@@ -46,7 +46,7 @@ pub(crate) fn run_source(
 ) -> Result<(), Option<ImageError>> {
     let mut calls = program.interrupted_calls.lock();
     let writer = RecordWriter::new(events);
-    let files = FileCatalog::new(&writer, &program.file_hashes);
+    let files = FileCatalog::new(&writer, program).map_err(convert_error)?;
     let clocks = program
         .get_launch()
         .and_then(|launch| ClockOffsets::read(&launch.root))
@@ -66,6 +66,7 @@ pub(crate) fn run_source(
     };
     match capture.handle_commands(&commands) {
         Ok(Some(tree)) => {
+            files.temporary.lock().remove_files();
             std::thread::sleep(TEARDOWN_DELAY);
             tree.kill();
             Ok(())
@@ -110,7 +111,7 @@ impl Capture<'_> {
         let sockets = loop {
             let start = Instant::now();
             self.files
-                .send_directory(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
+                .send_directories(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
             if self.last_stop.is_none_or(|time| time.elapsed() > MIN_STOP_INTERVAL) {
                 self.retry_refusals(Self::update_skeleton)?;
             }
@@ -161,8 +162,8 @@ impl Capture<'_> {
         })?;
         if let Some(path) = &self.program.options.working_directory {
             self.files.set_directory(DirectorySource::open(&launch.root, path)?);
-            self.files.send_directory(std::iter::empty())?;
         }
+        self.files.send_directories(std::iter::empty())?;
         // Hashing the executable takes long, so it precedes the first stop.
         self.files.add_executable(&launch.root).map(drop)
     }
@@ -183,7 +184,7 @@ impl Capture<'_> {
     fn stop_and_send_tree(&mut self, is_final: bool) -> Result<StoppedTree> {
         let tree = self.stop_program()?;
         if is_final {
-            self.files.send_directory(tree.list_live().map(|stopped| &*stopped.process))?;
+            self.files.send_directories(tree.list_live().map(|stopped| &*stopped.process))?;
         }
         let refusals = RefusalList::default();
         for stopped in &tree.processes {
@@ -308,6 +309,7 @@ impl Capture<'_> {
             processes,
             connections,
             features,
+            temporary_paths: files.temporary.lock().list_paths(),
             clocks: clocks.take_sample(),
         }))?;
         let (total_time, byte_count) = (start.elapsed(), writer.take_byte_count());

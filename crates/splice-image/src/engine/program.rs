@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SocketFlags, SocketType};
 
-use super::files::HashCache;
+use super::files::{HashCache, RootDirectory, WriteLog};
 use super::host::list_cpu_features;
 use super::process::Process;
 use super::process_state::InheritedSettings;
@@ -44,6 +44,7 @@ pub struct Launch {
     pub is_root_user: bool,
     pub scheduling: Scheduling,
     pub settings: InheritedSettings,
+    pub write_log: Arc<WriteLog>,
 }
 
 /// Call this in a new root process, as the last step before `execve`. It installs the seccomp
@@ -71,7 +72,7 @@ impl ProgramState {
         let (state, channel, hook_channel) = Self::create(options, list_cpu_features())?;
         let (launch, observations) = (state.launch.clone(), state.observations.clone());
         spawn_monitor(move || match channel.receive_launch(&launch, |_| Ok(())) {
-            Ok(listener) => answer_notifications(&listener, &channel.stop_signal, &observations),
+            Ok(listener) => channel.run_monitor(&listener, &launch, &observations),
             Err(error) => tracing::debug!("the program did not start: {error:#}"),
         })?;
         Ok((state, hook_channel))
@@ -87,10 +88,8 @@ impl ProgramState {
         let (state, channel, hook_channel) = Self::create(options, cpu_features)?;
         spawn(hook_channel);
         let listener = channel.receive_launch(&state.launch, attach)?;
-        let observations = state.observations.clone();
-        spawn_monitor(move || {
-            answer_notifications(&listener, &channel.stop_signal, &observations)
-        })?;
+        let (launch, observations) = (state.launch.clone(), state.observations.clone());
+        spawn_monitor(move || channel.run_monitor(&listener, &launch, &observations))?;
         Ok(state)
     }
 
@@ -104,6 +103,7 @@ impl ProgramState {
             net::socketpair(family, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         net::sockopt::set_socket_passcred(&socket, true)?;
         let (stop_signal, monitor_guard) = io::pipe()?;
+        let channel = LaunchChannel { socket, stop_signal, options: options.clone() };
         let state = Self {
             options,
             launch: Arc::default(),
@@ -113,7 +113,7 @@ impl ProgramState {
             interrupted_calls: Mutex::default(),
             _monitor_guard: monitor_guard,
         };
-        Ok((state, LaunchChannel { socket, stop_signal }, hook_channel))
+        Ok((state, channel, hook_channel))
     }
 
     pub(super) fn get_launch(&self) -> Result<&Launch> {
@@ -138,9 +138,20 @@ fn spawn_monitor(function: impl FnOnce() + Send + 'static) -> io::Result<()> {
 struct LaunchChannel {
     socket: OwnedFd,
     stop_signal: io::PipeReader,
+    options: ProgramOptions,
 }
 
 impl LaunchChannel {
+    fn run_monitor(
+        &self,
+        listener: &OwnedFd,
+        launch: &OnceLock<Launch>,
+        observations: &Mutex<Observations>,
+    ) {
+        let write_log = &launch.get().expect("the listener comes with the launch").write_log;
+        answer_notifications(listener, &self.stop_signal, observations, write_log);
+    }
+
     /// Sets `launch`, lets the process continue, and returns its filter's listener.
     fn receive_launch(
         &self,
@@ -175,6 +186,7 @@ impl LaunchChannel {
             is_root_user: is_root_user == [1],
             scheduling: Scheduling::read(root.host_pid)?,
             settings: InheritedSettings::read(&root)?,
+            write_log: WriteLog::new(RootDirectory::open(&root)?, self.options.clone()).into(),
             root,
         });
         net::send(&self.socket, &[1], SendFlags::NOSIGNAL)?;

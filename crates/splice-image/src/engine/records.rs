@@ -3,6 +3,7 @@
 //! A record is its postcard encoding and an optional payload. It travels in fragments, whose last
 //! byte says whether another fragment follows.
 
+use std::ffi::OsString;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::clocks::ClockSample;
 use super::descriptors::table::TableUpdate;
 use super::descriptors::tcp_queues::ConnectionState;
-use super::files::{FileId, FileReference};
+use super::files::{FileId, FileReference, TemporaryRecord};
 use super::host::HostIdentity;
 use super::memory::layout::LayoutUpdate;
 use super::memory::ranges::Range;
@@ -63,6 +64,7 @@ pub enum Record {
     Final(FinalState),
     /// A change of the working directory.
     Directory(splice_mirror::MirrorRecord),
+    Temporary(TemporaryRecord),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +72,7 @@ pub struct FinalState {
     pub processes: Vec<(ProcessState, Vec<ThreadState>)>,
     pub connections: Vec<ConnectionState>,
     pub features: UsedFeatures,
+    pub temporary_paths: Vec<OsString>,
     pub clocks: ClockSample,
 }
 

@@ -12,7 +12,7 @@ use syscalls::Sysno;
 
 use super::batch::{Batch, words};
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
-use super::files::{DirectoryTarget, FileResolver};
+use super::files::{DirectoryTarget, FileResolver, TemporaryTarget};
 use super::host::{HostIdentity, list_cpu_features};
 use super::memory::pages::write_pages;
 use super::process_state::ProcessState;
@@ -40,7 +40,7 @@ pub(crate) fn run_target(
         applied_bytes: 0,
     };
     // The source stays paused until it has the error, so the error precedes the skeleton's teardown.
-    let (mut restorer, mut directory) = (None, None);
+    let (mut restorer, mut directory, mut temporary) = (None, None, None);
     let result = Restorer::start(options, &mut input)
         .and_then(|started| restorer.insert(started).apply_records(&mut input));
     let result = result.and_then(|()| {
@@ -51,6 +51,7 @@ pub(crate) fn run_target(
         );
         let restorer = restorer.take().expect("it has staged");
         directory = restorer.directory;
+        temporary = Some(restorer.files.temporary);
         restorer.skeleton.resume_all()
     });
     events.send(result.map_or_else(
@@ -58,6 +59,7 @@ pub(crate) fn run_target(
         |()| TargetEvent::Activated,
     ));
     // After the release, these files are the service's even if the program could not resume.
+    temporary.into_iter().for_each(TemporaryTarget::commit);
     directory.into_iter().for_each(DirectoryTarget::commit);
 }
 
@@ -142,7 +144,7 @@ impl Restorer {
             descriptors: DescriptorRestorer::default(),
             clocks: ClockOffsets::read(&root)?,
             xsave_length: get_extended_state(root.host_pid)?.len(),
-            files: FileResolver::new(root),
+            files: FileResolver::new(root)?,
         })
     }
 
@@ -195,6 +197,7 @@ impl Restorer {
                     })?;
                     directory.apply_record(record)?
                 }
+                Record::Temporary(record) => self.files.temporary.apply_record(record)?,
                 Record::Final(state) => return self.stage_image(state, input.events),
             }
         }
@@ -202,6 +205,8 @@ impl Restorer {
 
     fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
         let start = Instant::now();
+        let paths = self.files.temporary.publish_files(state.temporary_paths)?;
+        self.program.get_launch()?.write_log.add_created_paths(paths.into_iter());
         let queues = self.descriptors.restore_connections(&self.skeleton, state.connections)?;
         self.clocks.wait_until_after(state.clocks)?;
         ensure!(

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 
 use super::descriptors::support::{StandardStreams, classify_descriptor};
-use super::files::{check_path_exists, is_moved_path};
+use super::files::{PathClass, check_path_exists};
 use super::memory::mappings::{MappingKind, parse_mappings};
 use super::process::{Fields, Process, list_children};
 use super::program::ProgramState;
@@ -35,7 +35,9 @@ pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
             parse_mappings(&process.read_file("maps").unwrap_or_default()).unwrap_or_default()
         {
             let result = entry.classify().and_then(|kind| match kind {
-                MappingKind::File if !is_moved_path(&program.options, entry.path) => {
+                MappingKind::File
+                    if launch.write_log.classify_path(entry.path) == PathClass::Host =>
+                {
                     entry.check_read_only()
                 }
                 _ => Ok(()),
@@ -47,7 +49,7 @@ pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
                 continue;
             };
             if streams.list_indexes(&metadata).next().is_none() {
-                record(classify_descriptor(&process, fd, &metadata, &program.options).map(drop));
+                record(classify_descriptor(&process, fd, &metadata, &launch.write_log).map(drop));
             }
             socket_inodes.extend(metadata.file_type().is_socket().then_some(metadata.ino()));
         }
@@ -74,6 +76,8 @@ pub fn add_observed_refusals(
     refusals: &RefusalList,
     is_socket_open: impl Fn(u64) -> bool,
 ) {
+    let causes = program.get_launch().map(|launch| launch.write_log.list_causes());
+    causes.into_iter().flatten().for_each(|cause| refusals.add(cause.into()));
     let observations = program.observations.lock();
     observations.refusals.iter().for_each(|refusal| refusals.add(refusal.clone()));
     for (_, cause) in

@@ -10,7 +10,7 @@ use splice_namespace::{
     SpawnOptions, parse_switch, prepare_namespaces, take_inherited_descriptor,
 };
 
-use super::PRIVATE_VARIABLES;
+use super::{ChildArguments, PRIVATE_VARIABLES};
 
 /// Joins the namespaces that the agent has prepared, or else creates them. An error means that the
 /// child must share the host's.
@@ -60,7 +60,10 @@ pub(super) fn create_spawn_options(
     })
 }
 
-pub(crate) fn create_program_options(namespaces: &Namespaces) -> ProgramOptions {
+pub(crate) fn create_program_options(
+    namespaces: &Namespaces,
+    arguments: &ChildArguments,
+) -> ProgramOptions {
     let sockets = namespaces.sockets().clone();
     let create_socket = move |domain: i32, kind: i32, protocol: i32| {
         sockets.create_socket(domain.into(), kind.into(), Some(protocol.into())).map(OwnedFd::from)
@@ -68,6 +71,7 @@ pub(crate) fn create_program_options(namespaces: &Namespaces) -> ProgramOptions 
     ProgramOptions {
         init_pid: namespaces.init_pid(),
         working_directory: namespaces.service_directory().map(|_| SERVICE_DIRECTORY.into()),
+        paths: arguments.paths.create_options(),
         create_socket: Arc::new(create_socket),
     }
 }

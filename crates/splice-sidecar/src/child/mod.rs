@@ -2,6 +2,7 @@
 
 mod descendants;
 mod isolation;
+mod paths;
 
 use std::{
     env,
@@ -63,6 +64,8 @@ pub(crate) struct ChildArguments {
     /// With --forward, how much longer COMMAND may take to exit, so that it can save its state
     #[arg(long, value_name = "MS", default_value_t = 90_000)]
     save_timeout_ms: u32,
+    #[command(flatten)]
+    paths: paths::PathArguments,
     /// The service's program and arguments.
     #[arg(last = true, required = true)]
     pub command: Vec<String>,

@@ -57,7 +57,7 @@ impl Server {
             let connector = Connector::for_host(address, child.pid(), control_addresses);
             return Ok(Self { child, program: None, connector });
         };
-        let prepare_program = |()| Program::prepare(create_program_options(namespaces));
+        let prepare_program = |()| Program::prepare(create_program_options(namespaces, &arguments));
         let (program, channel) =
             check_host_support().ok().map(prepare_program).transpose()?.unzip();
         let channel = channel.as_ref().map(AsFd::as_fd);

@@ -58,7 +58,7 @@ impl MoveTarget {
                          clients to another program";
             return Err(MoveRefusal(cause.into()).into());
         }
-        let engine = ImageTarget::start(create_program_options(&namespaces), wake)?;
+        let engine = ImageTarget::start(create_program_options(&namespaces, &arguments), wake)?;
         Ok(Self {
             engine,
             header,

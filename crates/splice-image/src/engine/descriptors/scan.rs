@@ -168,7 +168,7 @@ impl Scanner<'_> {
                 (object, scanned.details) = scan_tcp_socket(&file, inode, info, self.relayed)?;
                 object
             }
-            _ => match classify_descriptor(process, fd, &metadata, &self.program.options)? {
+            _ => match classify_descriptor(process, fd, &metadata, &shared.launch.write_log)? {
                 Kind::Epoll => {
                     scanned.details = Details::Epoll(epoll::read_entries(process, fd)?);
                     Object::Epoll
@@ -236,7 +236,8 @@ impl Scanner<'_> {
             },
             Kind::Pipe => Object::Pipe(pipes::scan_pipe(file, inode, flags)?),
             Kind::Path(path) => {
-                let id = self.files.add_open_file(&path, &process.get_path(&format!("fd/{fd}")))?;
+                let link = process.get_path(&format!("fd/{fd}"));
+                let id = self.files.add_open_file(&path, &link, flags)?;
                 Object::File { id, offset: rustix::fs::tell(file).unwrap_or(0) }
             }
             Kind::Socket

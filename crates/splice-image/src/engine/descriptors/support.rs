@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use rustix::fs::{OFlags, major, minor};
 
-use crate::engine::files::{check_path_exists, is_moved_path};
+use crate::Cause;
+use crate::engine::files::{PathClass, WriteLog, check_path_exists};
 use crate::engine::process::{Fields, Process};
 use crate::engine::program::Launch;
-use crate::{Cause, ProgramOptions};
 
 /// The minor numbers of `null`, `zero`, `full`, `random` and `urandom`, which have no state.
 const MEMORY_DEVICES: [u32; 5] = [3, 5, 7, 8, 9];
@@ -65,7 +65,7 @@ pub fn classify_descriptor(
     process: &Process,
     fd: RawFd,
     metadata: &Metadata,
-    options: &ProgramOptions,
+    write_log: &WriteLog,
 ) -> Result<Kind> {
     let name = format!("fd/{fd}");
     if metadata.file_type().is_socket()
@@ -88,10 +88,13 @@ pub fn classify_descriptor(
             "an inotify watch".into()
         }
         b"anon_inode:inotify" => return Ok(Kind::Inotify),
-        [b'/', ..] => match check_file(&path, metadata, &read_information()?, options)? {
-            Some(description) => description,
-            None => return Ok(Kind::Path(path)),
-        },
+        [b'/', ..] => {
+            match check_file(&path, metadata, &read_information()?, write_log.classify_path(&path))?
+            {
+                Some(description) => description,
+                None => return Ok(Kind::Path(path)),
+            }
+        }
         link if !link.starts_with(b"pipe:") => {
             format!("a descriptor of the kind {}", path.display())
         }
@@ -112,7 +115,7 @@ fn check_file(
     path: &Path,
     metadata: &Metadata,
     information: &Fields,
-    options: &ProgramOptions,
+    class: PathClass,
 ) -> Result<Option<String>> {
     let (flags, name) = (get_flags(information)?, path.display());
     Ok(Some(match () {
@@ -120,8 +123,18 @@ fn check_file(
         _ if let Err(description) = check_path_exists(path) => description,
         _ if metadata.file_type().is_fifo() => format!("the named pipe {name}"),
         _ if !metadata.is_file() && !metadata.is_dir() => format!("the special file {name}"),
-        _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && !is_moved_path(options, path) => {
+        _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && class == PathClass::Host => {
             format!("{name} open for writing")
+        }
+        // The program would read another file than it has written.
+        _ if class == PathClass::Disposable
+            && flags & (OFlags::RDWR | OFlags::APPEND) == OFlags::RDWR =>
+        {
+            format!("the disposable file {name} open for reading and writing")
+        }
+        // Another host could take the lock during the move.
+        _ if class == PathClass::Shared && information.find("lock").is_some() => {
+            format!("a lock on the shared file {name}")
         }
         _ if information.find("lock").is_some() => format!("a lock on {name}"),
         // A transfer into pinned pages bypasses the write tracking.

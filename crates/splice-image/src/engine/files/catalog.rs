@@ -1,6 +1,6 @@
 //! The source's list of the files that the target knows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,11 +11,14 @@ use rustix::fs::OFlags;
 
 use super::hashes::{FileVersion, get_version};
 use super::shared_memory::SharedMemoryCopier;
-use super::{DirectorySource, FileId, FileReference, HashCache, check_path_exists};
+use super::{
+    DirectorySource, FileId, FileReference, PathClass, TemporarySource, WriteLog, check_path_exists,
+};
 use crate::Cause;
 use crate::engine::batch::Tracee;
-use crate::engine::memory::mappings::MapsEntry;
+use crate::engine::memory::mappings::{MapsEntry, parse_mappings};
 use crate::engine::process::Process;
+use crate::engine::program::ProgramState;
 use crate::engine::records::{Record, RecordWriter};
 
 /// The magic numbers of procfs, sysfs and both cgroup file systems.
@@ -29,38 +32,65 @@ enum FileKey {
     Local(PathBuf),
     /// The mirror's id of a file in the working directory.
     Moved(u64),
+    /// The index of a temporary directory, and its mirror's id of a file.
+    Temporary(usize, u64),
+    Disposable(PathBuf),
 }
 
 pub struct FileCatalog<'a> {
     writer: &'a RecordWriter<'a>,
-    hashes: &'a HashCache,
+    program: &'a ProgramState,
+    write_log: &'a WriteLog,
     ids: Mutex<HashMap<FileKey, FileId>>,
     shared_memory: Mutex<SharedMemoryCopier>,
     directory: Mutex<Option<DirectorySource>>,
+    pub temporary: Mutex<TemporarySource>,
+    /// The files that the program may have written through a mapping during this move.
+    mapped_inodes: Mutex<HashSet<u64>>,
 }
 
 impl<'a> FileCatalog<'a> {
-    pub fn new(writer: &'a RecordWriter<'a>, hashes: &'a HashCache) -> Self {
-        Self {
+    pub fn new(writer: &'a RecordWriter<'a>, program: &'a ProgramState) -> Result<Self> {
+        let write_log = &program.get_launch()?.write_log;
+        Ok(Self {
             writer,
-            hashes,
+            program,
+            write_log,
             ids: Mutex::default(),
             shared_memory: Mutex::default(),
             directory: Mutex::default(),
-        }
+            temporary: Mutex::new(TemporarySource::new(write_log.clone())),
+            mapped_inodes: Mutex::default(),
+        })
     }
 
     pub fn set_directory(&self, directory: DirectorySource) {
         *self.directory.lock() = Some(directory);
     }
 
-    /// Copies a round of the working directory. Only its files so far can be added afterwards.
-    pub fn send_directory<'p>(&self, processes: impl Iterator<Item = &'p Process>) -> Result<()> {
-        self.directory.lock().as_mut().map_or(Ok(()), |it| it.send_changes(processes, self.writer))
+    /// Copies a round of the working directory and the temporary files. Only their files so far
+    /// can be added afterwards. The copy is exact if `processes` are stopped.
+    pub fn send_directories<'p>(&self, processes: impl Iterator<Item = &'p Process>) -> Result<()> {
+        let (mut directory, mut temporary) = (self.directory.lock(), self.temporary.lock());
+        let mut mapped_inodes = self.mapped_inodes.lock();
+        let has_files =
+            !temporary.is_empty() || directory.as_ref().is_some_and(|it| !it.is_empty());
+        for process in processes.filter(|_| has_files) {
+            let text = process.read_file("maps").unwrap_or_default();
+            let entries = parse_mappings(&text)?.into_iter().filter(MapsEntry::is_shared);
+            mapped_inodes.extend(entries.map(|entry| entry.inode));
+        }
+        directory.as_mut().map_or(Ok(()), |it| it.send_changes(&mapped_inodes, self.writer))?;
+        temporary.send_changes(&mapped_inodes, self.writer)
     }
 
-    /// Returns `None` for a file outside the working directory.
+    /// Returns `None` for a file that is neither in the working directory nor temporary.
     fn add_moved_file(&self, path: &Path, inode: u64) -> Result<Option<FileId>> {
+        if self.write_log.classify_path(path) == PathClass::Temporary {
+            let (directory_index, id) = self.temporary.lock().find_file_id(path, inode)?;
+            let reference = || Ok(FileReference::Temporary { path: path.into(), directory_index });
+            return self.add_file(FileKey::Temporary(directory_index, id), reference).map(Some);
+        }
         let id = self.directory.lock().as_ref().and_then(|it| it.find_file_id(path, inode));
         let reference = || Ok(FileReference::Local { path: path.into() });
         id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
@@ -70,7 +100,16 @@ impl<'a> FileCatalog<'a> {
         if let Some(id) = self.add_moved_file(entry.path, entry.inode)? {
             return Ok(id);
         }
-        entry.check_read_only()?;
+        match self.write_log.classify_path(entry.path) {
+            PathClass::Shared if entry.is_shared() => {
+                return self
+                    .add_shared_file(entry.path, &process.open_path(entry.path, OFlags::RDONLY)?);
+            }
+            PathClass::Disposable if entry.check_read_only().is_err() => {
+                return self.add_shared_memory(process, entry);
+            }
+            _ => entry.check_read_only()?,
+        }
         self.add_file(build_mapping_key(entry), || {
             let path = entry.path.display();
             let file = process.open_path(entry.path, OFlags::RDONLY | OFlags::NONBLOCK);
@@ -99,11 +138,11 @@ impl<'a> FileCatalog<'a> {
     pub fn add_executable(&self, process: &Process) -> Result<FileId> {
         let path = process.read_link("exe")?;
         check_path_exists(&path).map_err(Cause::Mapping)?;
-        self.add_open_file(&path, &process.get_path("exe"))
+        self.add_open_file(&path, &process.get_path("exe"), OFlags::RDONLY)
     }
 
     /// `link` is the file's link in `/proc`, which opens it whatever `path` names now.
-    pub fn add_open_file(&self, path: &Path, link: &str) -> Result<FileId> {
+    pub fn add_open_file(&self, path: &Path, link: &str, flags: OFlags) -> Result<FileId> {
         let metadata = std::fs::metadata(link)?;
         if let Some(id) = self.add_moved_file(path, metadata.ino())? {
             return Ok(id);
@@ -111,9 +150,16 @@ impl<'a> FileCatalog<'a> {
         if !metadata.is_file()
             || KERNEL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(link)?.f_type as u64))
         {
-            return self.add_file(FileKey::Local(path.into()), || {
-                Ok(FileReference::Local { path: path.into() })
-            });
+            return self.add_local_file(path);
+        }
+        match self.write_log.classify_path(path) {
+            PathClass::Shared => return self.add_shared_file(path, &File::open(link)?),
+            PathClass::Disposable if flags.intersects(OFlags::WRONLY | OFlags::RDWR) => {
+                let reference =
+                    FileReference::Disposable { path: path.into(), mode: metadata.mode() };
+                return self.add_file(FileKey::Disposable(path.into()), || Ok(reference));
+            }
+            _ => {}
         }
         self.add_file(FileKey::Open(path.into(), get_version(&metadata)), || {
             let file = File::open(link).with_context(|| format!("open {}", path.display()))?;
@@ -129,9 +175,28 @@ impl<'a> FileCatalog<'a> {
         self.shared_memory.lock().send_changes(find_tracee, self.writer)
     }
 
+    fn add_local_file(&self, path: &Path) -> Result<FileId> {
+        self.add_file(FileKey::Local(path.into()), || {
+            Ok(FileReference::Local { path: path.into() })
+        })
+    }
+
+    /// A network file system shows a write to other hosts only after a flush.
+    fn add_shared_file(&self, path: &Path, file: &File) -> Result<FileId> {
+        match file.sync_data() {
+            // The file system is read-only.
+            Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => {}
+            result => result.with_context(|| format!("flush {}", path.display()))?,
+        }
+        self.add_local_file(path)
+    }
+
     fn build_identical_reference(&self, path: &Path, file: &File) -> Result<FileReference> {
-        let hash =
-            self.hashes.hash_file(file).with_context(|| format!("read {}", path.display()))?;
+        let hash = self
+            .program
+            .file_hashes
+            .hash_file(file)
+            .with_context(|| format!("read {}", path.display()))?;
         Ok(FileReference::Identical { path: path.into(), hash })
     }
 

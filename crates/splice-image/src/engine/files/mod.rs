@@ -6,8 +6,12 @@
 mod catalog;
 mod directory;
 mod hashes;
+mod paths;
 mod resolver;
+mod root;
 mod shared_memory;
+mod temporary;
+mod write_log;
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -16,9 +20,13 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use self::catalog::FileCatalog;
-pub use self::directory::{DirectorySource, DirectoryTarget, is_moved_path};
+pub use self::directory::{DirectorySource, DirectoryTarget};
 pub use self::hashes::HashCache;
+pub use self::paths::PathClass;
 pub use self::resolver::FileResolver;
+pub use self::root::RootDirectory;
+pub use self::temporary::{TemporaryRecord, TemporarySource, TemporaryTarget};
+pub use self::write_log::{Operation, WriteLog};
 
 /// The index of a file's record among an image's file records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +40,10 @@ pub enum FileReference {
     Local { path: OsString },
     /// Memory that mappings share and that no path names. Its content follows in other records.
     SharedMemory { name: OsString },
+    /// A copy in the temporary directory with the index `directory_index`.
+    Temporary { path: OsString, directory_index: usize },
+    /// The target's own file at the same path, which it creates with `mode` if it has none.
+    Disposable { path: OsString, mode: u32 },
 }
 
 /// `/proc` appends this to the last path of a file that has been unlinked.

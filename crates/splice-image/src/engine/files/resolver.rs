@@ -1,17 +1,17 @@
 //! Finds or creates the target's equal of each file of the source.
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 
-use super::{DELETED_SUFFIX, FileId, FileReference, HashCache};
+use super::{DELETED_SUFFIX, FileId, FileReference, HashCache, RootDirectory, TemporaryTarget};
 use crate::Cause;
 use crate::engine::descriptors::reopen_descriptor;
 use crate::engine::process::Process;
@@ -29,11 +29,12 @@ pub struct FileResolver {
     /// Paths are resolved in this process's mount namespace.
     root: Arc<Process>,
     files: Vec<ResolvedFile>,
+    pub temporary: TemporaryTarget,
 }
 
 impl FileResolver {
-    pub fn new(root: Arc<Process>) -> Self {
-        Self { root, files: Vec::new() }
+    pub fn new(root: Arc<Process>) -> Result<Self> {
+        Ok(Self { temporary: TemporaryTarget::open(&root)?, root, files: Vec::new() })
     }
 
     pub fn add_file(&mut self, reference: FileReference, hashes: &HashCache) -> Result<()> {
@@ -41,6 +42,17 @@ impl FileResolver {
             FileReference::Local { path } => ResolvedFile::Path(path.into()),
             FileReference::Identical { path, hash } => {
                 self.find_identical_file(path.into(), hash, hashes)
+            }
+            FileReference::Temporary { path, directory_index } => {
+                ResolvedFile::Path(self.temporary.use_file(directory_index, Path::new(&path))?)
+            }
+            FileReference::Disposable { path, mode } => {
+                let own_root = RootDirectory::open(&self.root)?;
+                let own_path = own_root.translate_path(Path::new(&path));
+                // If the file is still missing, opening it names the cause.
+                let _ = own_path.parent().map(fs::create_dir_all);
+                let _ = File::options().write(true).create_new(true).mode(mode).open(own_path);
+                ResolvedFile::Path(path.into())
             }
             FileReference::SharedMemory { name } => {
                 ResolvedFile::SharedMemory(create_memfd(&name)?)

@@ -3,3 +3,4 @@
 pub mod filter;
 pub mod monitor;
 mod rules;
+mod writes;

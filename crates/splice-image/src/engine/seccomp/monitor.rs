@@ -12,8 +12,10 @@ use syscalls::Sysno;
 
 use super::filter::AUDIT_ARCH_X86_64;
 use super::rules::{self, get_operation_index};
+use super::writes::{is_writing_call, record_writing_call};
 use crate::engine::descriptors::options::{OCCASIONAL_OPTIONS, OptionName};
 use crate::engine::descriptors::support::get_socket_protocol;
+use crate::engine::files::WriteLog;
 use crate::engine::sys::seccomp;
 use crate::{Cause, Refusal};
 
@@ -43,6 +45,7 @@ pub fn answer_notifications(
     listener: &OwnedFd,
     stop_signal: &impl AsFd,
     observations: &Mutex<Observations>,
+    write_log: &WriteLog,
 ) {
     let _ = seccomp::enable_synchronous_wakeups(listener);
     loop {
@@ -55,7 +58,13 @@ pub fn answer_notifications(
         }
         // Both requests fail if a signal has interrupted the call meanwhile.
         if let Ok(notification) = seccomp::receive_notification(listener) {
-            observations.lock().record_call(notification.pid, &notification.data);
+            let libc::seccomp_notif { pid, data, .. } = notification;
+            match Sysno::new(data.nr as usize) {
+                Some(call) if data.arch == AUDIT_ARCH_X86_64 && is_writing_call(call) => {
+                    record_writing_call(write_log, pid, call, data.args)
+                }
+                _ => observations.lock().record_call(pid, &data),
+            }
             let _ = seccomp::continue_call(listener, notification.id);
         }
     }

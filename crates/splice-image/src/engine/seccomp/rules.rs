@@ -2,10 +2,12 @@
 //!
 //! A call belongs here only if all state that it can create is carried by an image, or is found and
 //! refused by a scan of `/proc`. Every other call still runs, but notifies the
-//! [monitor](super::monitor), which refuses later moves by the call's name.
+//! [monitor](super::monitor), which refuses later moves by the call's name, or
+//! records the [paths that it writes](super::writes).
 
 use syscalls::Sysno::{self, *};
 
+use super::writes::WRITE_FLAGS;
 use crate::engine::descriptors::options::{DENIED_OPTIONS, FREQUENT_OPTIONS, STATELESS_OPTIONS};
 
 #[derive(Clone, Copy)]
@@ -48,12 +50,8 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     readlink, readlinkat, getdents, getdents64, getxattr, lgetxattr, fgetxattr, getxattrat,
     listxattr, llistxattr, flistxattr, listxattrat, name_to_handle_at, statmount, listmount,
     readahead, fadvise64, cachestat, sync, syncfs, fsync, fdatasync, sync_file_range,
-    // Writing the file system.
-    open, openat, openat2, creat, truncate, ftruncate, fallocate, rename, renameat, renameat2,
-    mkdir, mkdirat, rmdir, link, linkat, unlink, unlinkat, symlink, symlinkat, mknod, mknodat,
-    chmod, fchmod, fchmodat, fchmodat2, chown, fchown, lchown, fchownat, utime, utimes, futimesat,
-    utimensat, setxattr, lsetxattr, fsetxattr, setxattrat, removexattr, lremovexattr, fremovexattr,
-    removexattrat,
+    // Writing through a descriptor, whose `open` has notified.
+    ftruncate, fallocate,
     // Memory. The scan refuses unknown mapping flags.
     mmap, munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
     pkey_alloc, pkey_free, pkey_mprotect, membarrier, get_mempolicy, move_pages, process_vm_readv,
@@ -99,6 +97,8 @@ const PR_FUTEX_HASH: i32 = 78;
 
 pub fn list_call_rules() -> Vec<CallRules> {
     let mut rules = vec![
+        build_open_rules(openat, 2),
+        build_open_rules(open, 1),
         build_setsockopt_rules(),
         build_value_rules(fcntl, 1, Action::Allow, &[(&list_notified_commands(), Action::Notify)]),
         build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Notify)]),
@@ -145,6 +145,11 @@ fn build_value_rules(
         values.iter().map(|value| (vec![require_value(argument_index, *value)], *action))
     });
     CallRules { call, cases: cases.collect(), default }
+}
+
+fn build_open_rules(call: Sysno, argument_index: u32) -> CallRules {
+    let is_read_only = Condition { argument_index, mask: WRITE_FLAGS as u32, value: 0 };
+    CallRules { call, cases: vec![(vec![is_read_only], Action::Allow)], default: Action::Notify }
 }
 
 fn list_notified_commands() -> [i32; 5] {

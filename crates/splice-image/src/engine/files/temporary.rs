@@ -1,0 +1,284 @@
+//! The temporary files that the program has created, which move with it.
+//!
+//! The target stages them in a private subdirectory of each temporary directory, and gives them
+//! their names in the pause. See `journal/image-host-files.md`.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use serde::{Deserialize, Serialize};
+use splice_mirror::{MirrorRecord, MirrorSource, MirrorTarget};
+
+use super::directory::{convert_mirror_error, describe_changed_file};
+use super::paths::is_runtime_cache;
+use super::{RootDirectory, WriteLog};
+use crate::Cause;
+use crate::engine::process::Process;
+use crate::engine::records::{Record, RecordWriter};
+
+#[derive(Serialize, Deserialize)]
+pub enum TemporaryRecord {
+    /// Defines the next index. A target that sees the source's marker file has the same directory,
+    /// and removes the marker to say so.
+    Directory {
+        path: OsString,
+        marker_name: String,
+    },
+    Change {
+        index: usize,
+        record: MirrorRecord,
+    },
+}
+
+pub struct TemporarySource {
+    log: Arc<WriteLog>,
+    directories: Vec<SourceDirectory>,
+    /// What the latest round has copied.
+    paths: BTreeSet<PathBuf>,
+}
+
+struct SourceDirectory {
+    path: PathBuf,
+    /// As the engine names it.
+    marker_path: PathBuf,
+    mirror: MirrorSource,
+}
+
+impl TemporarySource {
+    pub fn new(log: Arc<WriteLog>) -> Self {
+        Self { log, directories: Vec::new(), paths: BTreeSet::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.paths.is_empty()
+    }
+
+    pub fn send_changes(
+        &mut self,
+        mapped_inodes: &HashSet<u64>,
+        writer: &RecordWriter,
+    ) -> Result<()> {
+        self.paths = self.log.list_temporary_paths();
+        let mut selections = BTreeMap::<&PathBuf, Vec<PathBuf>>::new();
+        for path in &self.paths {
+            let directory =
+                self.log.get_options().find_temporary_directory(path).expect("it is temporary");
+            selections.entry(directory).or_default().push(path.strip_prefix(directory)?.into());
+        }
+        for path in selections.keys() {
+            if !self.directories.iter().any(|directory| directory.path == **path) {
+                self.directories.push(SourceDirectory::open(self.log.get_root(), path, writer)?);
+            }
+        }
+        for (index, SourceDirectory { path, mirror, .. }) in self.directories.iter_mut().enumerate()
+        {
+            mirror.select_paths(selections.remove(path).unwrap_or_default());
+            let send_record =
+                |record| writer.send(&Record::Temporary(TemporaryRecord::Change { index, record }));
+            (mirror.send_changes(mapped_inodes, send_record).map_err(convert_mirror_error))
+                .with_context(|| format!("copy the files in {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the directory and the mirror's id of the file.
+    pub fn find_file_id(&self, path: &Path, inode: u64) -> Result<(usize, u64), Cause> {
+        let id = self.directories.iter().enumerate().find_map(|(index, directory)| {
+            let relative_path = path.strip_prefix(&directory.path).ok()?;
+            Some((index, directory.mirror.get_file_id(relative_path, inode)?))
+        });
+        id.ok_or_else(|| describe_changed_file(path))
+    }
+
+    pub fn list_paths(&self) -> Vec<OsString> {
+        self.paths.iter().map(Into::into).collect()
+    }
+
+    /// Removes the files after the release, unless the target has the same directory.
+    pub fn remove_files(&self) {
+        let is_copied = |path: &&PathBuf| {
+            let directory = self.log.get_options().find_temporary_directory(path);
+            self.directories.iter().any(|it| Some(&it.path) == directory && it.marker_path.exists())
+        };
+        let paths = self.paths.iter().filter(is_copied);
+        remove_entries(paths.map(|path| self.log.get_root().translate_path(path)));
+    }
+}
+
+impl SourceDirectory {
+    fn open(root: &RootDirectory, path: &Path, writer: &RecordWriter) -> Result<Self> {
+        let marker_name = format!(".splice-move-{:016x}", RandomState::new().hash_one(path));
+        let own_path = root.translate_path(path);
+        let marker_path = own_path.join(&marker_name);
+        File::create_new(&marker_path)
+            .with_context(|| format!("create a file in {}", path.display()))?;
+        let directory =
+            Self { path: path.into(), marker_path, mirror: MirrorSource::new(own_path) };
+        let record = TemporaryRecord::Directory { path: path.into(), marker_name };
+        writer.send(&Record::Temporary(record)).map(|()| directory)
+    }
+}
+
+impl Drop for SourceDirectory {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.marker_path);
+    }
+}
+
+/// Dropping it before [`Self::commit`] removes what it has created.
+pub struct TemporaryTarget {
+    /// `None` for a directory that the source has too.
+    directories: Vec<Option<StagingDirectory>>,
+    /// As the engine names them. A directory precedes its entries.
+    published_paths: Vec<PathBuf>,
+    /// The files that the program has open or mapped, or had during this move.
+    used_paths: HashSet<PathBuf>,
+    /// It is dropped last, because the other fields have paths below it.
+    root: RootDirectory,
+}
+
+struct StagingDirectory {
+    /// The temporary directory.
+    path: PathBuf,
+    /// The subdirectory that mirrors `path`.
+    staging_path: PathBuf,
+    /// `None` once the files are complete.
+    mirror: Option<MirrorTarget>,
+}
+
+impl TemporaryTarget {
+    pub fn open(process: &Process) -> io::Result<Self> {
+        let root = RootDirectory::open(process)?;
+        Ok(Self {
+            directories: Vec::new(),
+            published_paths: Vec::new(),
+            used_paths: HashSet::new(),
+            root,
+        })
+    }
+
+    pub fn apply_record(&mut self, record: TemporaryRecord) -> Result<()> {
+        match record {
+            TemporaryRecord::Directory { path, marker_name } => {
+                let directory = self.create_staging_directory(Path::new(&path), &marker_name)?;
+                self.directories.push(directory);
+            }
+            TemporaryRecord::Change { index, record } => {
+                let directory = self.directories.get_mut(index).context("undefined directory")?;
+                if let Some(mirror) = directory.as_mut().and_then(|it| it.mirror.as_mut()) {
+                    mirror.apply(record)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns where the file `path` of the directory `index` is until [`Self::publish_files`].
+    pub fn use_file(&mut self, index: usize, path: &Path) -> Result<PathBuf> {
+        self.used_paths.insert(path.into());
+        Ok(match self.directories.get(index).context("undefined directory")? {
+            Some(directory) => directory.staging_path.join(path.strip_prefix(&directory.path)?),
+            None => path.into(),
+        })
+    }
+
+    /// Makes the files durable and gives them their names. Returns those of `paths`, the source's
+    /// list, that are the program's on this host: a directory may exist already.
+    pub fn publish_files(&mut self, paths: Vec<OsString>) -> Result<Vec<PathBuf>> {
+        let mut foreign_paths = HashSet::new();
+        for directory in self.directories.iter_mut().flatten() {
+            directory.mirror.take().map(MirrorTarget::commit).transpose()?;
+            let mut pending = list_entries(&self.root, &directory.staging_path)?;
+            while let Some(staged_path) = pending.pop() {
+                let path = directory.path.join(staged_path.strip_prefix(&directory.staging_path)?);
+                let [from, to] = [&staged_path, &path].map(|it| self.root.translate_path(it));
+                let is_directory =
+                    |path| self.root.find_metadata(path).is_some_and(|it| it.is_dir());
+                let cause = match renameat_with(CWD, &from, CWD, &to, RenameFlags::NOREPLACE) {
+                    Ok(()) => {
+                        self.published_paths.extend(list_tree(to));
+                        continue;
+                    }
+                    Err(rustix::io::Errno::EXIST) => format!("has another {}", path.display()),
+                    Err(error) => format!("cannot create {}: {error}", path.display()),
+                };
+                if is_directory(&staged_path)
+                    && is_directory(&path)
+                    && !self.used_paths.contains(&path)
+                {
+                    pending.extend(list_entries(&self.root, &staged_path)?);
+                } else if !is_runtime_cache(&path) {
+                    return Err(Cause::IncompatibleTarget(cause).into());
+                }
+                foreign_paths.insert(path);
+            }
+        }
+        Ok(paths.into_iter().map(PathBuf::from).filter(|it| !foreign_paths.contains(it)).collect())
+    }
+
+    /// Keeps the published files.
+    pub fn commit(mut self) {
+        self.published_paths.clear();
+    }
+
+    fn create_staging_directory(
+        &self,
+        path: &Path,
+        marker_name: &str,
+    ) -> Result<Option<StagingDirectory>> {
+        let refuse = |error| {
+            Cause::IncompatibleTarget(format!("cannot write to {}: {error}", path.display()))
+        };
+        match fs::remove_file(self.root.translate_path(&path.join(marker_name))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => return Ok(result.map(|()| None).map_err(refuse)?),
+        }
+        let staging_path = path.join(format!("{marker_name}-staged"));
+        let own_path = self.root.translate_path(&staging_path);
+        DirBuilder::new().mode(0o700).create(&own_path).map_err(refuse)?;
+        let mirror = Some(MirrorTarget::new(own_path));
+        Ok(Some(StagingDirectory { path: path.into(), staging_path, mirror }))
+    }
+}
+
+impl Drop for TemporaryTarget {
+    fn drop(&mut self) {
+        remove_entries(self.published_paths.drain(..));
+        for StagingDirectory { staging_path, mirror, .. } in self.directories.drain(..).flatten() {
+            drop(mirror);
+            let _ = fs::remove_dir_all(self.root.translate_path(&staging_path));
+        }
+    }
+}
+
+fn list_entries(root: &RootDirectory, directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(root.translate_path(directory))?;
+    entries.map(|entry| Ok(directory.join(entry?.file_name()))).collect()
+}
+
+/// Returns `path` and everything below it. A directory precedes its entries.
+fn list_tree(path: PathBuf) -> Vec<PathBuf> {
+    let (mut paths, mut index) = (vec![path], 0);
+    while let Some(path) = paths.get(index) {
+        if path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
+            paths.extend(fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path()));
+        }
+        index += 1;
+    }
+    paths
+}
+
+/// A directory precedes its entries in `paths`. It remains if another program has files in it.
+fn remove_entries(paths: impl DoubleEndedIterator<Item = PathBuf>) {
+    for path in paths.rev() {
+        let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir(&path));
+    }
+}

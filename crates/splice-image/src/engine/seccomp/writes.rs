@@ -1,0 +1,179 @@
+//! Finds the paths that a notified system call is about to change.
+
+use std::ffi::OsStr;
+use std::io::{self, IoSliceMut};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+use nix::unistd::Pid;
+use syscalls::Sysno::{self, *};
+
+use crate::engine::files::{Operation, WriteLog};
+use crate::engine::memory::ranges::PAGE_SIZE;
+
+/// The flags of `open` with which it can change a file.
+pub const WRITE_FLAGS: i32 = libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC;
+
+/// These always notify. `open` and `openat` do so only with [`WRITE_FLAGS`].
+#[rustfmt::skip]
+const WRITING_CALLS: &[Sysno] = &[
+    openat2, creat, truncate, rename, renameat, renameat2, mkdir, mkdirat, rmdir, link, linkat,
+    unlink, unlinkat, symlink, symlinkat, mknod, mknodat, chmod, fchmod, fchmodat, fchmodat2, chown,
+    fchown, lchown, fchownat, utime, utimes, futimesat, utimensat, setxattr, lsetxattr, fsetxattr,
+    setxattrat, removexattr, lremovexattr, fremovexattr, removexattrat,
+];
+
+/// The directory descriptor of a call that takes none.
+const CWD: u64 = libc::AT_FDCWD as u64;
+
+pub fn is_writing_call(call: Sysno) -> bool {
+    matches!(call, open | openat) || WRITING_CALLS.contains(&call)
+}
+
+pub fn record_writing_call(log: &WriteLog, host_tid: u32, call: Sysno, arguments: [u64; 6]) {
+    log.start_call(host_tid);
+    // After any other error the call fails too, or the thread is gone.
+    if let Err(error) = (CallDecoder { log, host_tid }).record_call(call, arguments)
+        && error.kind() == io::ErrorKind::PermissionDenied
+    {
+        log.record_gap(format!("called {call} while it was not dumpable, so its path is unknown"));
+    }
+}
+
+struct CallDecoder<'a> {
+    log: &'a WriteLog,
+    host_tid: u32,
+}
+
+impl CallDecoder<'_> {
+    fn record_call(&self, call: Sysno, arguments: [u64; 6]) -> io::Result<()> {
+        use Operation::{Create, Modify, Remove};
+        let [first, second, third, fourth, fifth, _] = arguments;
+        let follows = |flags: u64| flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0;
+        match call {
+            open => self.record_open(CWD, first, second as i32),
+            openat => self.record_open(first, second, third as i32),
+            creat => self.record_open(CWD, first, libc::O_WRONLY | libc::O_CREAT),
+            openat2 => self.record_openat2(first, second, third),
+            mkdir | mknod => self.record_path(Create, CWD, first, false),
+            mkdirat | mknodat => self.record_path(Create, first, second, false),
+            symlink => self.record_path(Create, CWD, second, false),
+            symlinkat => self.record_path(Create, second, third, false),
+            unlink | rmdir => self.record_path(Remove, CWD, first, false),
+            unlinkat => self.record_path(Remove, first, second, false),
+            rename => self.record_rename([CWD, first, CWD, second], false),
+            renameat => self.record_rename([first, second, third, fourth], false),
+            renameat2 => {
+                let is_exchange = fifth as u32 & libc::RENAME_EXCHANGE != 0;
+                self.record_rename([first, second, third, fourth], is_exchange)
+            }
+            // A write through the new name also changes the file at the old one.
+            link => {
+                self.record_path(Modify, CWD, first, false)?;
+                self.record_path(Create, CWD, second, false)
+            }
+            linkat => {
+                let should_follow = fifth as i32 & libc::AT_SYMLINK_FOLLOW != 0;
+                self.record_path(Modify, first, second, should_follow)?;
+                self.record_path(Create, third, fourth, false)
+            }
+            truncate | chmod | chown | utime | utimes | setxattr | removexattr => {
+                self.record_path(Modify, CWD, first, true)
+            }
+            lchown | lsetxattr | lremovexattr => self.record_path(Modify, CWD, first, false),
+            fchmod | fchown | fsetxattr | fremovexattr => self.record_path(Modify, first, 0, false),
+            fchmodat | futimesat => self.record_path(Modify, first, second, true),
+            setxattrat | removexattrat => self.record_path(Modify, first, second, follows(third)),
+            fchmodat2 | utimensat => self.record_path(Modify, first, second, follows(fourth)),
+            fchownat => self.record_path(Modify, first, second, follows(fifth)),
+            _ => unreachable!("{call} is not a writing call"),
+        }
+    }
+
+    fn record_open(&self, directory_fd: u64, address: u64, flags: i32) -> io::Result<()> {
+        let may_create = flags & libc::O_CREAT != 0;
+        let is_exclusive = may_create && flags & libc::O_EXCL != 0;
+        let operation = match flags & WRITE_FLAGS {
+            0 => return Ok(()),
+            libc::O_CREAT => Operation::Create,
+            _ if is_exclusive => Operation::Create,
+            _ => Operation::Open { may_create },
+        };
+        let should_follow = !is_exclusive && flags & libc::O_NOFOLLOW == 0;
+        self.record_path(operation, directory_fd, address, should_follow)
+    }
+
+    fn record_openat2(&self, directory_fd: u64, address: u64, how_address: u64) -> io::Result<()> {
+        // The fields of `struct open_how`.
+        let mut fields = [[0; 8]; 3];
+        self.read_memory(how_address, fields.as_flattened_mut())?;
+        let [flags, _mode, resolve] = fields.map(u64::from_ne_bytes);
+        if flags as i32 & WRITE_FLAGS != 0 && resolve & libc::RESOLVE_IN_ROOT != 0 {
+            self.log.record_gap("called openat2 with RESOLVE_IN_ROOT for writing".into());
+        }
+        self.record_open(directory_fd, address, flags as i32)
+    }
+
+    fn record_rename(&self, arguments: [u64; 4], is_exchange: bool) -> io::Result<()> {
+        let source = self.resolve_path(arguments[0], arguments[1], false)?;
+        let destination = self.resolve_path(arguments[2], arguments[3], false)?;
+        self.log.record_rename(&source, &destination);
+        match is_exchange {
+            true => self.log.record_rename(&destination, &source),
+            false => self.log.record_operation(Operation::Remove, &source),
+        }
+        Ok(())
+    }
+
+    fn record_path(
+        &self,
+        operation: Operation,
+        directory_fd: u64,
+        address: u64,
+        should_follow: bool,
+    ) -> io::Result<()> {
+        let path = self.resolve_path(directory_fd, address, should_follow)?;
+        self.log.record_operation(operation, &path);
+        Ok(())
+    }
+
+    /// A null `address` or an empty path stands for `directory_fd` itself.
+    fn resolve_path(
+        &self,
+        directory_fd: u64,
+        address: u64,
+        should_follow: bool,
+    ) -> io::Result<PathBuf> {
+        let path = if address == 0 { PathBuf::new() } else { self.read_path(address)? };
+        let (link_name, relative_path) = match (path.strip_prefix("/"), directory_fd as i32) {
+            (Ok(relative_path), _) => ("root".into(), relative_path),
+            (_, libc::AT_FDCWD) => ("cwd".into(), &*path),
+            (_, fd) => (format!("fd/{fd}"), &*path),
+        };
+        let base = std::fs::read_link(format!("/proc/{}/{link_name}", self.host_tid))?;
+        // The link of a pipe or a socket is not a path.
+        let path = Some(base.join(relative_path)).filter(|path| path.is_absolute());
+        let root = self.log.get_root();
+        path.and_then(|path| root.resolve_path(self.host_tid, &path, should_follow))
+            .ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn read_path(&self, address: u64) -> io::Result<PathBuf> {
+        let mut buffer = [0; libc::PATH_MAX as usize];
+        // The page after the path may be unmapped.
+        let first_length = (PAGE_SIZE - address % PAGE_SIZE) as usize;
+        self.read_memory(address, &mut buffer[..first_length])?;
+        if !buffer[..first_length].contains(&0) {
+            self.read_memory(address + first_length as u64, &mut buffer[first_length..])?;
+        }
+        let bytes = buffer.split(|byte| *byte == 0).next().unwrap_or_default();
+        Ok(Path::new(OsStr::from_bytes(bytes)).into())
+    }
+
+    fn read_memory(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let remote = [RemoteIoVec { base: address as usize, len: buffer.len() }];
+        let pid = Pid::from_raw(self.host_tid as i32);
+        Ok(process_vm_readv(pid, &mut [IoSliceMut::new(buffer)], &remote).map(drop)?)
+    }
+}

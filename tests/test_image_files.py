@@ -1,0 +1,270 @@
+"""What a move of a process image does with files outside the working directory."""
+
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import redis
+
+from cluster import run_dev_cluster, wait_until
+from forwarded_server import (
+    TIMEOUT_S,
+    EvaluatingClient,
+    build_evaluating_command,
+    create_tcp_service,
+)
+from separate_hosts import SeparateHosts, create_public_directory, run_separate_hosts
+from sidecar_commands import wrap_in_sidecar
+
+STARTUP = "import fcntl, mmap, shutil, tempfile; from pathlib import Path"
+COUNTING_SERVER = """
+import java.io.*;
+import java.net.*;
+class Server {
+    public static void main(String[] arguments) throws IOException {
+        var listener = new ServerSocket(Integer.parseInt(System.getenv("PORT")));
+        for (int count = 0; ; ) {
+            try (var client = listener.accept()) {
+                while (client.getInputStream().read() >= 0) client.getOutputStream().write(++count);
+            }
+        }
+    }
+}
+"""
+
+
+@pytest.fixture(scope="module")
+def hosts() -> Iterator[SeparateHosts]:
+    with run_separate_hosts() as running_hosts:
+        yield running_hosts
+
+
+@pytest.fixture
+def name(hosts: SeparateHosts) -> Iterator[str]:
+    """The name of the test's service, and of its directory on the disk of each host."""
+    service_name = f"files-{hosts.cluster.allocate_port()}"
+    for agent in hosts.cluster.agents:
+        create_public_directory(hosts.translate_path(agent.name, hosts.disk_path / service_name))
+    yield service_name
+    hosts.cluster.run_command("service", "delete", service_name, check=False)
+
+
+def create_service(hosts: SeparateHosts, name: str, command: list[str]) -> tuple[str, int]:
+    """Create a service whose `--working-directory` is on the disk of its host."""
+    port = hosts.cluster.allocate_port()
+    options = f"--listen=tcp://0.0.0.0:{port}", f"--working-directory={hosts.disk_path / name}"
+    hosts.cluster.run_command("service", "create", name, *options, "--", *command)
+    return hosts.cluster.gateways[0].public_ip, port
+
+
+def connect_to_new_server(hosts: SeparateHosts, name: str, *options: str) -> EvaluatingClient:
+    command = build_evaluating_command(*options, startup=STARTUP)
+    return EvaluatingClient(create_service(hosts, name, command))
+
+
+def move_service(hosts: SeparateHosts, name: str) -> None:
+    source, target = hosts.list_host_names(name)
+    assert not hosts.cluster.run_json("move", name).get("is_state_lost")
+    assert hosts.list_host_names(name) == [target, source]
+
+
+def attempt_refused_move(hosts: SeparateHosts, name: str) -> str:
+    """Return the cause."""
+    holder = hosts.cluster.get_holder(name)
+    result = hosts.cluster.run_command("move", name, check=False)
+    assert result.returncode != 0
+    assert hosts.cluster.get_holder(name)["pid"] == holder["pid"]
+    return result.stdout + result.stderr
+
+
+def wait_for_refusal(hosts: SeparateHosts, name: str, expected: str | None) -> None:
+    def has_expected_refusal() -> bool:
+        refusal = hosts.cluster.run_json("service", "get", name).get("move_refusal")
+        return refusal is None if expected is None else expected in (refusal or "")
+
+    wait_until(has_expected_refusal, f"the refusal {expected!r}")
+
+
+def write_on_all_hosts(hosts: SeparateHosts, path: Path, content: str) -> None:
+    for agent in hosts.cluster.agents:
+        hosts.translate_path(agent.name, path).write_text(content)
+        hosts.translate_path(agent.name, path).chmod(0o666)
+
+
+@pytest.mark.parametrize(
+    ("statements", "cause"),
+    [
+        ("Path('new').write_text('saved')", "written {}/new"),
+        ("Path('old').write_text('other')", "written {}/old"),
+        ("os.truncate('old', 1)", "written {}/old"),
+        ("os.utime('old')", "written {}/old"),
+        ("os.rename('old', 'new')", "removed {}/old"),
+        ("os.unlink('old', dir_fd=os.open('.', 0))", "removed {}/old"),
+        ("os.makedirs('new/nested')", "written {}/new,"),
+        ("os.symlink('old', 'new')", "written {}/new"),
+        (
+            "with open('old', 'r+b') as file, mmap.mmap(file.fileno(), 1) as view: view[0] = 0",
+            "written {}/old",
+        ),
+        (
+            "link = tempfile.mktemp(); os.symlink(os.getcwd(), link); open(link + '/new', 'w')",
+            "written {}/new",
+        ),
+        ("Path(f'/proc/self/fd/{os.open(\"old\", 0)}').write_text('other')", "written {}/old"),
+        ("os.system('echo saved > new')", "written {}/new"),
+    ],
+)
+def test_closed_write_refuses_with_its_path(
+    hosts: SeparateHosts, name: str, statements: str, cause: str
+) -> None:
+    write_on_all_hosts(hosts, hosts.disk_path / name / "old", "first")
+    with connect_to_new_server(hosts, name) as client:
+        assert client.execute(statements) is None
+        assert cause.format(hosts.disk_path / name) in attempt_refused_move(hosts, name)
+        assert client.evaluate("6 * 7") == 42
+
+
+def test_calls_without_a_lasting_effect_do_not_refuse(hosts: SeparateHosts, name: str) -> None:
+    with connect_to_new_server(hosts, name) as client:
+        assert client.execute("open('/etc/passwd', 'a')") == "PermissionError"
+        assert client.execute("os.mkdir('/usr')") == "FileExistsError"
+        assert client.execute("os.unlink('absent')") == "FileNotFoundError"
+        assert client.execute("open('/dev/null', 'w'); os.mkdir('__pycache__')") is None
+        # This is more than the limit of paths, unless the removed ones are forgotten.
+        assert (
+            client.execute("for it in map(str, range(51000)): os.mknod(it); os.unlink(it)") is None
+        )
+        assert client.execute("Path('new').touch()") is None
+        wait_for_refusal(hosts, name, f"has written {hosts.disk_path / name}/new")
+        assert client.execute("os.unlink('new')") is None
+        wait_for_refusal(hosts, name, None)
+        move_service(hosts, name)
+        assert client.execute("Path('later').touch()") is None
+        assert "/later" in attempt_refused_move(hosts, name)
+
+
+def test_temporary_files_move_and_leave_the_source(hosts: SeparateHosts, name: str) -> None:
+    with connect_to_new_server(hosts, name) as client:
+        source, target = hosts.list_host_names(name)
+        directory = Path(f"/tmp/{name}")
+        setup = f"""
+directory, staged = Path('{directory}'), Path(tempfile.mkdtemp())
+(staged / 'closed').write_text('saved'); (staged / 'link').symlink_to('closed')
+staged.rename(directory)
+file = open(directory / 'open', 'w+b', 0); file.write(b'first')
+view = mmap.mmap(file.fileno(), 5); os.chdir(directory)
+"""
+        assert client.execute(setup) is None
+        hosts.translate_path(source, directory / "foreign").write_text("of another program")
+        assert client.evaluate("Path('foreign').read_text()") == "of another program"
+        for count, (old_host, new_host) in enumerate([(source, target), (target, source)], 1):
+            client.execute(f"view[0] = ord('{count}'); file.write(b'+')")
+            move_service(hosts, name)
+            assert client.evaluate("Path('link').read_text(), os.getcwd(), file.tell()") == (
+                "saved",
+                str(directory),
+                5 + count,
+            )
+            content = hosts.translate_path(new_host, directory / "open").read_text()
+            assert content == f"{count}irst" + "+" * count
+            old_path = hosts.translate_path(old_host, directory / "closed")
+            wait_until(lambda path=old_path: not path.exists(), "the removal")  # type: ignore[misc]
+        assert hosts.translate_path(source, directory / "foreign").exists()
+        wait_until(lambda: not hosts.translate_path(target, directory).exists(), "the removal")
+        wait_until(lambda: not list(hosts.directory.glob("*/tmp/.splice*")), "the cleanup")
+
+
+def test_temporary_file_never_replaces_one_of_the_target(hosts: SeparateHosts, name: str) -> None:
+    with connect_to_new_server(hosts, name) as client:
+        (source, target), path = hosts.list_host_names(name), f"/tmp/{name}"
+        client.execute(f"for suffix in '', '-a', '-z': Path('{path}' + suffix).write_text('own')")
+        hosts.translate_path(target, path).write_text("foreign")
+        assert f"the target host has another {path}" in attempt_refused_move(hosts, name)
+        assert hosts.translate_path(target, path).read_text() == "foreign"
+        assert hosts.translate_path(source, path).read_text() == "own"
+        target_directory = hosts.translate_path(target, "/tmp")
+        wait_until(lambda: not list(target_directory.glob(f"{name}-*")), "the cleanup")
+
+
+def test_existing_file_in_a_temporary_directory_refuses(hosts: SeparateHosts, name: str) -> None:
+    write_on_all_hosts(hosts, Path(f"/tmp/{name}"), "first")
+    with connect_to_new_server(hosts, name) as client:
+        assert client.execute(f"Path('/tmp/{name}').write_text('other')") is None
+        assert f"has written /tmp/{name}" in attempt_refused_move(hosts, name)
+
+
+def test_temporary_file_stays_if_the_hosts_share_its_directory(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1", "--gateways=1") as cluster:
+        address = create_tcp_service(cluster, "files", build_evaluating_command())
+        with EvaluatingClient(address) as client:
+            client.execute(f"file = open('{tmp_path}/own', 'wb', 0)")
+            for _ in range(3):
+                cluster.run_command("move", "files")
+                client.execute("file.write(b'+')")
+    assert (tmp_path / "own").read_text() == "+++"
+
+
+def test_shared_path_may_be_written_but_not_locked(hosts: SeparateHosts, name: str) -> None:
+    path = hosts.shared_path / name
+    with connect_to_new_server(hosts, name, f"--shared-path={hosts.shared_path}") as client:
+        client.execute(f"file = open('{path}', 'w+b', 0); file.write(b'first')")
+        client.execute("view = mmap.mmap(file.fileno(), 5)")
+        move_service(hosts, name)
+        client.execute("view[0] = ord('F'); file.write(b' second')")
+        assert path.read_text() == "First second"
+        client.execute("fcntl.flock(file, fcntl.LOCK_EX)")
+        assert f"a lock on the shared file {path}" in attempt_refused_move(hosts, name)
+
+
+def test_falsely_shared_path_refuses(hosts: SeparateHosts, name: str) -> None:
+    with connect_to_new_server(hosts, name, "--shared-path=.") as client:
+        client.execute("file = open('data', 'w')")
+        assert f"cannot open {hosts.disk_path / name}/data" in attempt_refused_move(hosts, name)
+
+
+def test_disposable_log_continues_on_the_target(hosts: SeparateHosts, name: str) -> None:
+    with connect_to_new_server(hosts, name, "--disposable-path=logs") as client:
+        host_names = hosts.list_host_names(name)
+        client.execute("os.mkdir('logs'); log = open('logs/log', 'ab', 0); log.write(b'first')")
+        move_service(hosts, name)
+        client.execute("log.write(b'second'); cache = open('logs/cache', 'w+')")
+        paths = [hosts.translate_path(it, hosts.disk_path / name / "logs/log") for it in host_names]
+        assert [path.read_text() for path in paths] == ["first", "second"]
+        assert "/logs/cache open for reading and writing" in attempt_refused_move(hosts, name)
+
+
+def test_redis_refuses_once_it_has_saved_to_its_host(hosts: SeparateHosts, name: str) -> None:
+    server = ["redis-server", "--port", "{port}", "--logfile", "redis.log"]
+    command = wrap_in_sidecar(server, "--forward=127.0.0.1:0", "--disposable-path=redis.log")
+    ip, port = create_service(hosts, name, command)
+    with redis.Redis(ip, port, single_connection_client=True, socket_timeout=TIMEOUT_S) as client:
+        client.set("key", "value")
+        move_service(hosts, name)
+        client.save()
+        wait_for_refusal(hosts, name, f"has written {hosts.disk_path / name}/dump.rdb")
+        assert "dump.rdb" in attempt_refused_move(hosts, name)
+        assert client.get("key") == b"value"
+
+
+@pytest.mark.parametrize("has_other_jvm", [False, True])
+def test_jvm_moves_with_its_counters(hosts: SeparateHosts, name: str, has_other_jvm: bool) -> None:
+    source_file = hosts.shared_path / f"{name}.java"
+    source_file.write_text(COUNTING_SERVER)
+    for path in hosts.directory.glob("*/tmp/hsperfdata_*/*"):
+        path.unlink()
+    command = wrap_in_sidecar(["java", str(source_file)], "--forward=127.0.0.1:0")
+    with socket.create_connection(create_service(hosts, name, command), TIMEOUT_S) as client:
+        source, target = hosts.list_host_names(name)
+        (source_path,) = hosts.translate_path(source, "/tmp").glob("hsperfdata_*/2")
+        target_path = hosts.directory / target / source_path.relative_to(hosts.directory / source)
+        if has_other_jvm:
+            create_public_directory(target_path.parent)
+            target_path.write_bytes(b"other")
+        for count in range(1, 4):
+            move_service(hosts, name)
+            client.sendall(b"?")
+            assert client.recv(1) == bytes([count])
+        assert target_path.read_bytes().startswith(
+            b"other" if has_other_jvm else b"\xca\xfe\xc0\xc0"
+        )
