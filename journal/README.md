@@ -117,6 +117,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 ## Operations and security
 
 - [Revisions, trials and rollouts](revisions.md)
+- [Starts that find a failed program](failed-programs.md)
+- [Finding the imports of a JavaScript file](javascript-imports.md)
 - [Judging a build by its clients](judging-revisions.md)
 - [Applying thousands of definitions](apply.md)
 - [Reloading, and rotating the certificate authority](reload.md)

@@ -358,7 +358,7 @@
 - [`service restart` discarded a replica that was in sync](restart-discards-replica.md)
 - [`service restart` during a granted move discarded a replica in sync](restart-in-move-discards-replica.md)
 - [`service restart` of a replicated service deployed no replaced program, and hid a failed deployment](restart-keeps-replaced-program.md)
-- [A restart runs a failed program that has overwritten the old one](restart-runs-failed-program.md)
+- [A service's own `PATH` hid its program](service-path-hides-program.md)
 - [A restarted gateway encrypted tickets with an almost expired key](restarted-gateway-uses-expiring-ticket-key.md)
 - [After a restore without the holder's agent, the next move deployed the backup's revision](restore-assumes-revision.md)
 - [A restore could not adopt a holder whose host had changed its pool](restore-changed-pool.md)
