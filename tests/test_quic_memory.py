@@ -80,7 +80,7 @@ def leave_one_byte_of_each_compaction(client: QuicClient) -> None:
     ("send_fragments", "client_count"),
     [
         (leave_gaps_beside_upload, 30),
-        (fill_gaps_of_open_streams, 8),
+        (fill_gaps_of_open_streams, 30),
         (leave_one_byte_of_each_compaction, 5),
     ],
 )

@@ -83,7 +83,8 @@ fn tunnel_and_checkpoint_keep_the_default_version_without_a_request() {
 fn either_end_raises_the_tunnel_before_or_after_it_is_attached() {
     for request_version in REQUESTS {
         // A link that a gateway has inherited from release 0.4.0 has named version 2.
-        for mut fixture in [Fixture::without_tunnel(16 << 20), connect_with_version(2)] {
+        let connected = [2, 99].map(connect_with_version);
+        for mut fixture in [Fixture::without_tunnel(16 << 20)].into_iter().chain(connected) {
             request_version(&mut fixture);
             assert_eq!(get_versions(&mut fixture), [3, 3]);
         }
@@ -115,6 +116,20 @@ fn raised_tunnel_raises_the_checkpoint_and_the_next_link() {
     fixture.release_source(0);
     assert_eq!(get_versions(&mut fixture), [3, 3]);
     assert_eq!(fixture.instances[1].get_checkpoint_version(), 3);
+}
+
+#[test]
+fn wire_version_travels_in_the_checkpoint() {
+    for expected in [DEFAULT_WIRE_VERSION, MAX_WIRE_VERSION] {
+        let mut fixture = Fixture::new();
+        if expected == MAX_WIRE_VERSION {
+            fixture.upstream.request_latest_version();
+            fixture.run_until_idle();
+        }
+        fixture.grant_move(0);
+        fixture.stage_target(0);
+        assert_eq!(fixture.instances[1].tunnels().next().unwrap().wire_version(), expected);
+    }
 }
 
 /// The checkpoint is written, and its target may be of release 0.4.0.
