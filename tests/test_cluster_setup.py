@@ -135,6 +135,7 @@ def test_repeated_commands_update_only_unedited_operator_files(tmp_path: Path) -
     ("setting", "expected"),
     [
         ("gateway.buffer_mb=512", "buffer_mb"),
+        ("gateway.group=eu west", "eu west"),
         ("agent.failure_domain=rack one", "rack one"),
         ("control.election_timeout_ms=1", "election_timeout_ms"),
     ],

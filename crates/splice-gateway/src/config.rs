@@ -172,6 +172,7 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
         self.dns.validate()?;
+        splice_api::validate_name("group", &self.group)?;
         if let Some(domain) = &self.failure_domain {
             splice_api::validate_name("failure domain", domain)?;
         }
