@@ -85,6 +85,7 @@ def test_working_directory_is_private_and_lasts_as_long_as_the_service(cluster: 
         lambda: [path.name for path in first.parent.glob("first.older-*/*")] == ["replay"],
         "an older directory with only the file that the previous one lacks",
     )
+    assert not first.exists()
     assert {path.name: path.read_text() for path in previous.iterdir()} == {"starts": "start\n"}
     cluster.run_command("move", "first", "--to=host-1")
 
