@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from sidecar_commands import SDK_DIRECTORY, wrap_in_sidecar
 
 
@@ -77,8 +77,13 @@ def test_forced_move_resets_only_the_blocking_connection(
         cluster.run_command("move", name, "--force")
         with pytest.raises(ConnectionResetError):
             blocker.recv(100)
-        bystander.sendall(b"count\n")
-        assert bystander.recv(100).endswith(b" 1 \n")
+
+        def is_only_client() -> bool:
+            bystander.sendall(b"count\n")
+            return bystander.recv(100).endswith(b" 1 \n")
+
+        # The reset can reach the client before its handler's goroutine has run.
+        wait_until(is_only_client, "the end of the blocker's handler")
 
 
 def test_concurrent_writes_do_not_crash_the_check(tmp_path: Path) -> None:
