@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use rustix::process::{
-    DumpableBehavior, Pid, PidfdFlags, getegid, geteuid, getpid, pidfd_open, set_dumpable_behavior,
-    setsid,
+    DumpableBehavior, Pid, PidfdFlags, WaitId, WaitIdOptions, getegid, geteuid, getpid, pidfd_open,
+    set_dumpable_behavior, setsid, waitid,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ pub fn prepare_namespaces(service_directory: Option<&Path>) -> Result<PreparedNa
         }
         Err(error) => {
             drop(channel);
-            let _ = crate::process::reap_process(init_pidfd.as_fd());
+            let _ = waitid(WaitId::PidFd(init_pidfd.as_fd()), WaitIdOptions::EXITED);
             Err(error)
         }
     }

@@ -16,7 +16,6 @@ use std::{
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::SigSet;
 use rustix::{
-    io::retry_on_intr,
     process::{WaitId, WaitIdOptions, geteuid, setpgid, waitid},
     thread::{
         CapabilitySet, CapabilitySets, UnshareFlags, configure_capability_in_ambient_set,
@@ -81,10 +80,11 @@ pub(crate) fn spawn_process(
     }
 }
 
-/// Waits for the exit of a child, and returns its status in the encoding of `wait`.
+/// Returns the status of a child that has exited, in the encoding of `wait`.
 pub(crate) fn reap_process(pidfd: BorrowedFd<'_>) -> Result<i32> {
-    let status = retry_on_intr(|| waitid(WaitId::PidFd(pidfd), WaitIdOptions::EXITED))?
-        .context("waitid returned no status")?;
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+    // A tracer hides the exit until it has seen it, and only SIGKILL ends a stopped tracee.
+    let Some(status) = waitid(WaitId::PidFd(pidfd), options)? else { return Ok(libc::SIGKILL) };
     let core_flag = if status.dumped() { WAIT_STATUS_CORE_FLAG } else { 0 };
     let signal = status.terminating_signal().unwrap_or(0);
     Ok(status.exit_status().map_or(signal | core_flag, |code| code << 8))

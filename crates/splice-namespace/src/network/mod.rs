@@ -35,6 +35,12 @@ const INHERITED_SETTINGS: [&str; 5] = [
     "ipv4/tcp_keepalive_time",
     "ipv6/bindv6only",
 ];
+/// A move's pause carries the buffers of every slow client, and loopback needs no large ones.
+const FIXED_SETTINGS: [(&str, &str); 3] = [
+    ("ipv4/ip_unprivileged_port_start", "0"),
+    ("ipv4/tcp_rmem", "4096 131072 524288"),
+    ("ipv4/tcp_wmem", "4096 16384 524288"),
+];
 
 impl SocketFactory {
     /// Returns a non-blocking socket that may use any source address, and whose packets get
@@ -89,7 +95,9 @@ pub(crate) fn configure_network(host_settings: &[(&str, String)]) -> Result<bool
          nft_tproxy, nft_reject_inet and nft_queue",
     )?;
     // A read-only `/proc/sys` leaves the defaults.
-    let _ = fs::write(get_setting_path("ipv4/ip_unprivileged_port_start"), "0");
+    for (name, value) in FIXED_SETTINGS {
+        let _ = fs::write(get_setting_path(name), value);
+    }
     for (name, value) in host_settings {
         let _ = fs::write(get_setting_path(name), value);
     }

@@ -214,6 +214,8 @@ impl Service for Forwarder {
         } else {
             publish_save_timeout(Duration::ZERO);
         }
+        // The sidecar may stay for its redirects, and the next holder needs the exposed ports.
+        self.isolation = Err(anyhow::anyhow!("the instance has stopped"));
     }
 
     fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
