@@ -109,9 +109,12 @@ def test_full_queues_move_in_both_directions(cluster: Cluster) -> None:
         read_upload = "gate.wait() and hashlib.sha256(client.makefile('rb').read()).hexdigest()"
         uploader.socket.sendall(f"client.sendall(b'!\\n') or {read_upload}\n".encode())
         assert uploader.reader.readline() == "!\n"
-        upload = executor.submit(
-            lambda: (uploader.socket.sendall(payload), uploader.socket.shutdown(socket.SHUT_WR))
-        )
+
+        def upload_payload() -> None:
+            uploader.socket.sendall(payload)
+            uploader.socket.shutdown(socket.SHUT_WR)
+
+        upload = executor.submit(upload_payload)
         downloader.socket.sendall(b"client.sendall(data)\n")
         downloader.socket.shutdown(socket.SHUT_WR)
         for _ in range(2):
@@ -239,3 +242,18 @@ def test_abort_in_the_pause_resumes_the_source(cluster: Cluster) -> None:
         assert move.result().returncode == 1
         assert cluster.get_holder("aborting") == holder
         assert [it.evaluate(IDENTITY) for it in clients] == identities
+
+
+def test_short_direct_connections_only_delay_a_move(cluster: Cluster) -> None:
+    other_address = create_server(cluster, "dependency")
+    request = (
+        f"outbound = socket.create_connection({other_address}); outbound.sendall(b'7\\n')\n"
+        "with outbound: answer = outbound.recv(9)"
+    )
+    with EvaluatingClient(create_server(cluster, "caller")) as client:
+
+        def call_dependency() -> None:
+            assert (client.execute(request), client.evaluate("answer")) == (None, b"7\n")
+
+        for _ in range(3):
+            cluster.repeat_during_command(call_dependency, "move", "caller")

@@ -168,12 +168,13 @@ impl Capture<'_> {
         self.files.add_executable(&launch.root).map(drop)
     }
 
-    fn stop_program(&mut self) -> Result<StoppedTree> {
+    fn stop_program(&mut self, should_measure_sleeps: bool) -> Result<StoppedTree> {
         let mut stopper = Stopper {
             program: self.program,
             tracer: &mut self.tracer,
             calls: self.calls,
             clocks: self.clocks,
+            should_measure_sleeps,
         };
         let result = stopper.stop_tree();
         (self.has_failed_stop, self.last_stop) = (result.is_err(), Some(Instant::now()));
@@ -182,7 +183,7 @@ impl Capture<'_> {
 
     /// Stops the program, and sends the changes of its processes and threads.
     fn stop_and_send_tree(&mut self, is_final: bool) -> Result<StoppedTree> {
-        let tree = self.stop_program()?;
+        let tree = self.stop_program(!is_final)?;
         if is_final {
             self.files.send_directories(tree.list_live().map(|stopped| &*stopped.process))?;
         }
@@ -228,7 +229,10 @@ impl Capture<'_> {
         };
         let (scanned, flags) = run_both(
             || scanner.scan_tree(&tree),
-            || read_flags(&mut self.tracer, &self.tracked, self.writer, &tree),
+            || {
+                self.tracked.register_mappings()?;
+                read_flags(&mut self.tracer, &self.tracked, self.writer, &tree)
+            },
         );
         let table = Snapshot::build(scanned?, &flags?, &refusals, false)?.table;
         let fd_limits = list_fd_limits(&tree)?;
@@ -287,7 +291,7 @@ impl Capture<'_> {
             },
         );
         let (memory_time, (snapshot, processes, threads_time, scan_time)) = (memory_time?, result?);
-        let Snapshot { table, connections, listeners, relayed_keys } = snapshot;
+        let Snapshot { table, connections, listeners, relayed_keys, locks } = snapshot;
         add_observed_refusals(program, &refusals, |inode| {
             table.descriptions.contains_key(&DescriptionId::Socket(inode))
         });
@@ -308,6 +312,7 @@ impl Capture<'_> {
         writer.send(&Record::Final(FinalState {
             processes,
             connections,
+            locks,
             features,
             temporary_paths: files.temporary.lock().list_paths(),
             clocks: clocks.take_sample(),
@@ -331,7 +336,7 @@ impl Capture<'_> {
         if self.last_stop.is_none() || self.has_failed_stop {
             return Ok(());
         }
-        for stopped in self.stop_program()?.list_live() {
+        for stopped in self.stop_program(false)?.list_live() {
             let tracee = Tracee::open(stopped.process.clone())?;
             if tracee.has_control_area() {
                 tracee.unmap_control_area(&mut self.tracer)?;

@@ -53,11 +53,8 @@ impl Process {
         Some(String::from_utf8_lossy(&self.read_file("comm").ok()?).trim_end().to_owned())
     }
 
-    /// Returns the fields of `stat`, at the numbers that proc_pid_stat(5) gives them.
     pub fn read_stat(&self) -> Result<Vec<u64>> {
-        let text = self.read_fields("stat")?.0;
-        let fields = text.rsplit(')').next().unwrap_or_default().split_ascii_whitespace();
-        Ok([0; 3].into_iter().chain(fields.map(|field| field.parse().unwrap_or(0))).collect())
+        Ok(self.read_fields("stat")?.split_stat())
     }
 
     /// Returns the numeric entries of the directory `name`.
@@ -134,6 +131,12 @@ pub struct Fields(pub String);
 impl Fields {
     pub fn read(path: String) -> Result<Self> {
         Ok(Self(String::from_utf8_lossy(&read_proc_file(path)?).into_owned()))
+    }
+
+    /// Returns the fields of a `stat` file, at the numbers that proc_pid_stat(5) gives them.
+    pub fn split_stat(&self) -> Vec<u64> {
+        let fields = self.0.rsplit(')').next().unwrap_or_default().split_ascii_whitespace();
+        [0; 3].into_iter().chain(fields.map(|field| field.parse().unwrap_or(0))).collect()
     }
 
     pub fn find(&self, key: &str) -> Option<&str> {

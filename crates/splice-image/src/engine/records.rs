@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::clocks::ClockSample;
+use super::descriptors::locks::FileLock;
 use super::descriptors::table::TableUpdate;
 use super::descriptors::tcp_queues::ConnectionState;
 use super::files::{FileId, FileReference, TemporaryRecord};
@@ -71,6 +72,7 @@ pub enum Record {
 pub struct FinalState {
     pub processes: Vec<(ProcessState, Vec<ThreadState>)>,
     pub connections: Vec<ConnectionState>,
+    pub locks: Vec<FileLock>,
     pub features: UsedFeatures,
     pub temporary_paths: Vec<OsString>,
     pub clocks: ClockSample,

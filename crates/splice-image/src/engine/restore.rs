@@ -21,6 +21,7 @@ use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
 use super::refusals::convert_error;
 use super::skeleton::{Skeleton, TRACE_OPTIONS};
 use super::sys::ptrace::get_extended_state;
+use super::threads::interrupted::find_interrupted_connect;
 use super::threads::state::ThreadState;
 use crate::events::EventSender;
 use crate::target::TargetCommand;
@@ -208,6 +209,16 @@ impl Restorer {
         let paths = self.files.temporary.publish_files(state.temporary_paths)?;
         self.program.get_launch()?.write_log.add_created_paths(paths.into_iter());
         let queues = self.descriptors.restore_connections(&self.skeleton, state.connections)?;
+        let mut batches = self.skeleton.start_batches();
+        for lock in &state.locks {
+            lock.push_restore(batches.get(lock.holder.0)?);
+        }
+        self.skeleton.run_batches(batches).map_err(|error| {
+            let cause = error.root_cause();
+            Cause::IncompatibleTarget(format!(
+                "cannot lock a file that the source has locked: {cause}"
+            ))
+        })?;
         self.clocks.wait_until_after(state.clocks)?;
         ensure!(
             state.processes.len() == self.skeleton.processes.len(),
@@ -252,6 +263,12 @@ impl Restorer {
 
         let mut calls = self.program.interrupted_calls.lock();
         for (thread, host_tid) in threads.iter_mut().zip(&host_tids) {
+            // The handshake ended during the stop. Another `connect` would fail with `EISCONN`.
+            if find_interrupted_connect(&thread.registers)
+                .is_some_and(|fd| self.descriptors.is_connected((state.pid, fd)))
+            {
+                thread.registers.rax = 0;
+            }
             if let Some(deadline_ns) = thread.call_deadline_ns {
                 calls.import_call(
                     tracer,

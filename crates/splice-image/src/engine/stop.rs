@@ -1,6 +1,6 @@
 //! Stops every thread of the program, and resumes them as if nothing had happened.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,15 +10,20 @@ use nix::sys::ptrace::{self, Options};
 use nix::unistd::Pid;
 
 use super::batch::Tracee;
+use super::memory::mappings::find_vdso;
+use super::memory::ranges::Range;
 use super::process::{Fields, INIT_PID, Process, list_children};
 use super::program::ProgramState;
 use super::sys::ptrace::{self as requests, Registers};
 use super::threads::interrupted::{InterruptedCalls, abort_restartable_sequence};
+use super::threads::sleep_time::SleepStart;
 use super::tracer::{STOPPED_OPTIONS, Stop, Tracer};
 use crate::{Cause, ClockOffsets};
 
 /// A thread does not stop during an uninterruptible call, such as `fsync`.
-const STOP_TIMEOUT: Duration = Duration::from_millis(250);
+const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+/// The time for which a thread runs to leave the vDSO.
+const VDSO_EXIT_DELAY: Duration = Duration::from_micros(20);
 /// The selector of the 64-bit code segment.
 const USER_CODE_SEGMENT: u64 = 0x33;
 
@@ -28,6 +33,8 @@ pub struct StoppedThread {
     pub host_tid: i32,
     pub registers: Registers,
     pub signal_mask: u64,
+    /// A time at which it was already blocked in the interrupted call.
+    pub sleep_start_ns: Option<i64>,
 }
 
 pub struct StoppedProcess {
@@ -51,6 +58,8 @@ pub struct Stopper<'a> {
     pub tracer: &'a mut Tracer,
     pub calls: &'a mut InterruptedCalls,
     pub clocks: ClockOffsets,
+    /// It takes some microseconds per thread, before the threads of its process stop.
+    pub should_measure_sleeps: bool,
 }
 
 impl Stopper<'_> {
@@ -137,6 +146,10 @@ impl Stopper<'_> {
         mut tids: Vec<i32>,
         deadline: Instant,
     ) -> Result<()> {
+        let measured = tids.iter().filter(|_| self.should_measure_sleeps);
+        let sleeps: BTreeMap<i32, SleepStart> = measured
+            .filter_map(|tid| Some((*tid, SleepStart::measure(*tid, self.clocks).ok()??)))
+            .collect();
         // A thread that is exiting cannot be seized, and is absent from a later listing.
         tids.retain(|tid| {
             let pid = Pid::from_raw(*tid);
@@ -145,16 +158,59 @@ impl Stopper<'_> {
         if tids.is_empty() {
             std::thread::yield_now();
         }
+        let mut vdso_range = None;
         for host_tid in tids {
-            if self.wait_for_interrupt(host_tid, deadline)? {
-                let registers = requests::get_registers(host_tid)?;
+            if let Some(registers) =
+                self.wait_outside_vdso(&stopped.process, &mut vdso_range, host_tid, deadline)?
+            {
                 let signal_mask = requests::get_signal_mask(host_tid)?;
-                stopped.threads.push(StoppedThread { host_tid, registers, signal_mask });
+                let sleep_start_ns =
+                    sleeps.get(&host_tid).and_then(|sleep| sleep.confirm(host_tid));
+                stopped.threads.push(StoppedThread {
+                    host_tid,
+                    registers,
+                    signal_mask,
+                    sleep_start_ns,
+                });
                 ptrace::setoptions(Pid::from_raw(host_tid), STOPPED_OPTIONS)?;
                 requests::set_signal_mask(host_tid, u64::MAX)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the registers, or `None` if the thread has exited. The vDSO reads the host's clock and
+    /// then the namespace's offset, so a thread that moved in between would get a wrong time.
+    fn wait_outside_vdso(
+        &mut self,
+        process: &Process,
+        vdso_range: &mut Option<Range>,
+        tid: i32,
+        deadline: Instant,
+    ) -> Result<Option<Registers>> {
+        while self.wait_for_interrupt(tid, deadline)? {
+            let registers = requests::get_registers(tid)?;
+            // In a system call, the vDSO has left the work to the kernel.
+            if registers.orig_rax >= 0 {
+                return Ok(Some(registers));
+            }
+            let (start, end) = match *vdso_range {
+                Some(range) => range,
+                None => *vdso_range.insert(find_vdso(process)?),
+            };
+            if !(start..end).contains(&registers.rip) {
+                return Ok(Some(registers));
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "thread {tid} did not leave the vDSO within {STOP_TIMEOUT:?}"
+            );
+            ptrace::cont(Pid::from_raw(tid), None)?;
+            std::thread::sleep(VDSO_EXIT_DELAY);
+            // It fails if the thread has exited, which the wait reports.
+            let _ = ptrace::interrupt(Pid::from_raw(tid));
+        }
+        Ok(None)
     }
 
     /// Returns false if the thread has exited. A signal that comes first is delivered.

@@ -118,6 +118,13 @@ impl TrackedTree {
         Ok(())
     }
 
+    /// The processes must be stopped.
+    pub fn register_mappings(&self) -> Result<()> {
+        self.processes.values().try_for_each(|process| {
+            process.memory.lock().register_mappings(&process.tracee.process)
+        })
+    }
+
     /// Sends the memory's changes. With `refusals`, the processes are stopped and the copy is exact.
     pub fn send_memory(
         &self,

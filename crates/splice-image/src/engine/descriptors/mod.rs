@@ -5,6 +5,7 @@
 
 pub mod detached;
 mod epoll;
+pub mod locks;
 pub mod options;
 mod pipes;
 pub mod restore;
@@ -91,6 +92,11 @@ pub enum Object {
     TcpSocket {
         address: SocketAddr,
         backlog: Option<u32>,
+    },
+    /// The target sends the SYN again.
+    TcpConnecting {
+        local: SocketAddr,
+        remote: SocketAddr,
     },
     /// Its queues and its shutdown are in a [`tcp_queues::ConnectionState`].
     TcpConnection {

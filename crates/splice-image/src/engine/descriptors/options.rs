@@ -14,7 +14,7 @@ pub type OptionName = (c_int, c_int);
 
 const SO_BUF_LOCK: c_int = 72;
 const IP_LOCAL_PORT_RANGE: c_int = 51;
-pub const IPV6_ONLY: OptionName = (SOL_IPV6, IPV6_V6ONLY);
+const IPV6_ONLY: OptionName = (SOL_IPV6, IPV6_V6ONLY);
 
 /// Programs set these for each connection or request. The filter lets them pass, and a scan always
 /// reads them.
@@ -56,6 +56,10 @@ pub const STATELESS_OPTIONS: &[OptionName] = &[
     (SOL_TCP, TCP_QUICKACK), (SOL_SOCKET, SO_SNDBUFFORCE), (SOL_SOCKET, SO_RCVBUFFORCE),
     (SOL_SOCKET, SO_MARK), (SOL_IP, IP_TRANSPARENT), (SOL_IPV6, IPV6_TRANSPARENT),
 ];
+
+/// These mean nothing to a TCP connection. `accept` and `bind` change them, and they cannot be set.
+pub const CONNECTIONLESS_OPTIONS: &[OptionName] =
+    &[IPV6_ONLY, (SOL_IP, IP_MULTICAST_TTL), (SOL_IPV6, IPV6_MULTICAST_HOPS)];
 
 /// Programs probe these optimizations, and work without them.
 #[rustfmt::skip]

@@ -13,8 +13,8 @@ use super::epoll::{Entry, EntryKey, read_entries};
 use super::options::apply_options;
 use super::pipes::PipeBuilder;
 use super::table::{Table, TableUpdate};
-use super::tcp::{create_connected, create_unconnected, reset_connection};
-use super::tcp_queues::{ConnectionState, duplicate_relay_socket, write_available};
+use super::tcp::{create_connected, create_unconnected, reset_connection, start_connecting};
+use super::tcp_queues::{ConnectionState, duplicate_relay_socket, refill_output, write_available};
 use super::{Description, DescriptionId, Object, Slot, SlotKey, TcpPeer, reopen_descriptor, unix};
 use crate::engine::batch::{Batch, words};
 use crate::engine::files::FileResolver;
@@ -82,6 +82,13 @@ impl DescriptorRestorer {
             }
         }
         self.add_epoll_entries(skeleton, &update.entries)
+    }
+
+    pub fn is_connected(&self, key: SlotKey) -> bool {
+        let description =
+            self.table.slots.get(&key).and_then(|slot| self.table.descriptions.get(&slot.id));
+        description
+            .is_some_and(|description| matches!(description.object, Object::TcpConnection { .. }))
     }
 
     fn duplicate(&self, skeleton: &Skeleton, id: DescriptionId) -> Result<OwnedFd> {
@@ -281,6 +288,9 @@ impl DescriptorRestorer {
             Object::TimerFd(timer) => timer.create(context.clocks)?,
             Object::PidFd { pid } => open_pidfd(skeleton.get_host_id(*pid)?)?,
             Object::Pipe(end) => pending.pipes.create_end(end, flags)?,
+            Object::TcpConnecting { local, remote } => {
+                start_connecting(create_socket, *local, *remote)?
+            }
             Object::Udp(socket) => socket.create(create_socket, &description.socket_options)?,
             Object::TcpSocket { .. } | Object::Unix(_) => {
                 pending.created.remove(&id).context("a socket is missing")?
@@ -370,6 +380,11 @@ impl DescriptorRestorer {
         }
         let mut queues = Vec::new();
         for mut state in states {
+            if !state.output.is_empty() {
+                let (socket, peer) =
+                    (self.duplicate(skeleton, state.id)?, self.duplicate_peer(skeleton, state.id)?);
+                state.output = refill_output(&socket, &peer, std::mem::take(&mut state.output))?;
+            }
             if state.has_shutdown() {
                 state.restore_shutdown(&self.duplicate(skeleton, state.id)?)?;
             }

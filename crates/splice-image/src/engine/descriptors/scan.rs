@@ -12,7 +12,8 @@ use rustix::fs::OFlags;
 use syscalls::Sysno;
 
 use super::epoll::{self, RawEntry};
-use super::options::{IPV6_ONLY, read_options};
+use super::locks::{FileLock, read_locks};
+use super::options::{CONNECTIONLESS_OPTIONS, read_options};
 use super::support::{Kind, StandardStreams, classify_descriptor};
 use super::tcp::{TcpInfo, scan_tcp_socket};
 use super::tcp_queues::ConnectionState;
@@ -61,6 +62,7 @@ pub enum Details {
     #[default]
     None,
     Epoll(Vec<RawEntry>),
+    Locks(Vec<FileLock>),
     Listener {
         accept_queue_length: u32,
     },
@@ -175,6 +177,7 @@ impl Scanner<'_> {
                 }
                 // Hashing the file now keeps that out of the pause.
                 kind @ Kind::Path(_) => {
+                    scanned.details = Details::Locks(read_locks(process, fd)?);
                     self.scan_object(shared, &scanned, &file, kind, status_flags)?
                 }
                 _ if self.relayed.is_none() => return Ok(None),
@@ -183,9 +186,8 @@ impl Scanner<'_> {
         };
         let mut socket_options =
             if is_socket { read_options(&file, self.features) } else { Vec::new() };
-        if matches!(object, Object::TcpConnection { .. }) {
-            // It is fixed once the socket has a port, and means nothing to a connection.
-            socket_options.retain(|value| value.name != IPV6_ONLY);
+        if matches!(object, Object::TcpConnection { .. } | Object::TcpConnecting { .. }) {
+            socket_options.retain(|value| !CONNECTIONLESS_OPTIONS.contains(&value.name));
         }
         let signal_owner = if self.features.has_signal_owners {
             read_signal_owner(&file, status_flags)?

@@ -136,7 +136,9 @@ fn check_file(
         _ if class == PathClass::Shared && information.find("lock").is_some() => {
             format!("a lock on the shared file {name}")
         }
-        _ if information.find("lock").is_some() => format!("a lock on {name}"),
+        _ if class == PathClass::Host && information.find("lock").is_some() => {
+            format!("a lock on {name}")
+        }
         // A transfer into pinned pages bypasses the write tracking.
         _ if flags.contains(OFlags::DIRECT) => format!("{name} open with O_DIRECT"),
         // The offset is a cookie of this host's file system.

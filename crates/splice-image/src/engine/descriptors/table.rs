@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::detached::Listener;
 use super::epoll::{Entry, EntryKey, RawEntry};
+use super::locks::FileLock;
 use super::scan::{Details, ScannedDescriptor};
 use super::tcp;
 use super::tcp_queues::{ConnectionState, capture_state};
@@ -47,6 +48,7 @@ pub struct Snapshot<'a> {
     pub table: Table,
     pub connections: Vec<ConnectionState>,
     pub listeners: Vec<Listener<'a>>,
+    pub locks: Vec<FileLock>,
     pub relayed_keys: FxHashSet<ConnectionKey>,
 }
 
@@ -102,6 +104,7 @@ impl<'a> Snapshot<'a> {
                         key: ConnectionKey::new(*local, *remote),
                     });
                 }
+                (Details::Locks(locks), _) => snapshot.locks.extend(locks),
                 (_, Object::Unix(_)) => unix_holders.push((id, process)),
                 _ => {}
             }
@@ -178,9 +181,14 @@ fn identify_description<'a>(
     descriptor: &ScannedDescriptor<'a>,
     first_holders: &mut FxHashMap<(u64, u64), Vec<(&'a Process, RawFd)>>,
 ) -> Result<(DescriptionId, bool)> {
-    use Object::{TcpConnection, TcpSocket, Udp, Unix};
+    use Object::{TcpConnecting, TcpConnection, TcpSocket, Udp, Unix};
     let object = descriptor.description.as_ref().map(|description| &description.object);
-    if matches!(object, None | Some(TcpSocket { .. } | TcpConnection { .. } | Udp(_) | Unix(_))) {
+    if matches!(
+        object,
+        None | Some(
+            TcpSocket { .. } | TcpConnecting { .. } | TcpConnection { .. } | Udp(_) | Unix(_)
+        )
+    ) {
         return Ok((DescriptionId::Socket(descriptor.inode), object.is_some()));
     }
     let (process, fd) = (descriptor.process, descriptor.fd);

@@ -92,7 +92,7 @@ pub fn scan_tcp_socket(
         return Ok((Object::TcpSocket { address: local, backlog }, details));
     };
     if info.state == SYN_SENT {
-        bail!(Cause::Descriptor(format!("a TCP socket that is connecting to {remote}")));
+        return Ok((Object::TcpConnecting { local, remote }, Details::None));
     }
     let relay_fd = relayed.and_then(|sockets| sockets.get(&ConnectionKey::new(local, remote)));
     // A socket that has been reset no longer reserves its addresses, so the relay may reuse them.
@@ -143,6 +143,23 @@ pub fn create_unconnected(
     Ok(socket)
 }
 
+pub fn start_connecting(
+    create_socket: &SocketFactory,
+    local: SocketAddr,
+    remote: SocketAddr,
+) -> Result<OwnedFd> {
+    let socket = create_ip_socket(create_socket, local, libc::SOCK_STREAM, 0)?;
+    // Connections to other destinations may have the same port, which only the repair mode allows.
+    set_option(&socket, SOL_TCP, libc::TCP_REPAIR, &1)?;
+    bind_unless_unbound(&socket, local)?;
+    set_option(&socket, SOL_TCP, libc::TCP_REPAIR, &REPAIR_OFF)?;
+    rustix::io::ioctl_fionbio(&socket, true)?;
+    match net::connect(&socket, &remote) {
+        Ok(()) | Err(rustix::io::Errno::INPROGRESS) => Ok(socket),
+        Err(error) => Err(error).with_context(|| format!("connect to {remote}")),
+    }
+}
+
 /// Creates one end of an established connection. It sends no packet, so it needs no listener, and
 /// the ends can be created in any order. `is_foreign` allows any local address.
 pub fn create_connected(
@@ -158,6 +175,7 @@ pub fn create_connected(
             set_option(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &queue)?;
             set_option(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &INITIAL_SEQUENCE)?;
         }
+        set_option(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &0)?;
         set_option(&socket, SOL_IP, libc::IP_TRANSPARENT, &1)?;
         net::bind(&socket, &local)?;
         net::connect(&socket, &remote)?;

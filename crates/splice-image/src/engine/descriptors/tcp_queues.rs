@@ -5,6 +5,7 @@
 //! therefore misses none, and sequence numbers remove the overlap.
 
 use std::os::fd::{OwnedFd, RawFd};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use libc::{SOL_SOCKET, SOL_TCP};
@@ -23,6 +24,9 @@ use crate::engine::sys::descriptor::{
 
 /// A peek at a send queue also returns the acknowledged part of its first buffer.
 const MAX_ACKNOWLEDGED_PREFIX: usize = 1 << 20;
+
+const REFILL_READ_BYTES: usize = 64 << 10;
+const REFILL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The state of the program's end of a connection, unless that is open and idle.
 #[derive(Serialize, Deserialize)]
@@ -192,6 +196,34 @@ pub fn write_available(socket: &OwnedFd, bytes: &mut Vec<u8>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Writes `output` to the program's `socket`, so that it finds its buffers as full as it left them.
+/// Returns the first bytes, which had to be read from `relay_socket` to make room for the rest.
+pub fn refill_output(
+    socket: &OwnedFd,
+    relay_socket: &OwnedFd,
+    mut output: Vec<u8>,
+) -> Result<Vec<u8>> {
+    let (mut prefix, deadline) = (Vec::new(), Instant::now() + REFILL_TIMEOUT);
+    loop {
+        write_available(socket, &mut output)?;
+        if output.is_empty() {
+            return Ok(prefix);
+        }
+        ensure!(Instant::now() < deadline, "a connection took no output within {REFILL_TIMEOUT:?}");
+        set_option(relay_socket, SOL_TCP, libc::TCP_QUICKACK, &1)?;
+        prefix.reserve(REFILL_READ_BYTES);
+        match net::recv(
+            relay_socket,
+            rustix::buffer::spare_capacity(&mut prefix),
+            RecvFlags::DONTWAIT,
+        ) {
+            Ok(_) => {}
+            Err(Errno::AGAIN) => std::thread::yield_now(),
+            Err(error) => return Err(error).context("make room for a connection's output"),
+        }
+    }
 }
 
 impl ConnectionState {

@@ -12,6 +12,7 @@ use super::ranges::Range;
 use crate::Cause;
 use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, Tracee};
 use crate::engine::files::{check_path_exists, is_deleted};
+use crate::engine::process::Process;
 
 /// The mappings that the kernel creates, and that a restore moves to their old addresses.
 pub const KERNEL_MAPPINGS: [&str; 3] = ["[vvar]", "[vvar_vclock]", "[vdso]"];
@@ -187,12 +188,16 @@ fn parse_flags<'a>(names: &'a [u8], entry: &mut MapsEntry<'a>) {
     }
 }
 
-/// Returns the address and the content of the vDSO.
-pub fn read_vdso(tracee: &Tracee) -> Result<(u64, Vec<u8>)> {
-    let text = tracee.process.read_file("maps")?;
+pub fn find_vdso(process: &Process) -> Result<Range> {
+    let text = process.read_file("maps")?;
     let entries = parse_mappings(&text)?;
     let entry = entries.iter().find(|entry| entry.path == Path::new("[vdso]"));
-    let (start, end) = entry.context("the process has no vDSO")?.range;
+    Ok(entry.context("the process has no vDSO")?.range)
+}
+
+/// Returns the address and the content of the vDSO.
+pub fn read_vdso(tracee: &Tracee) -> Result<(u64, Vec<u8>)> {
+    let (start, end) = find_vdso(&tracee.process)?;
     let mut content = vec![0; (end - start) as usize];
     tracee.memory.read_exact_at(&mut content, start)?;
     Ok((start, content))

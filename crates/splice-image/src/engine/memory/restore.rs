@@ -66,6 +66,10 @@ impl LayoutRestorer {
         for (start, end) in &update.unmapped {
             batch.push(Sysno::munmap, [*start, end - start]);
         }
+        for (mapping, old_flags) in &update.changed {
+            push_protection(&mut batch, mapping);
+            push_flags(&mut batch, mapping, *old_flags);
+        }
         // The key also says whether the mapping needs a writable descriptor.
         let mut file_mappings = BTreeMap::<(FileId, bool), Vec<(&Mapping, u64)>>::new();
         for mapping in &update.mapped {
@@ -87,10 +91,7 @@ impl LayoutRestorer {
                 }
             }
         }
-        for (mapping, old_flags) in &update.changed {
-            push_protection(&mut batch, mapping);
-            push_flags(&mut batch, mapping, *old_flags);
-        }
+
         for (start, end) in &update.discarded {
             batch.push(Sysno::madvise, words![*start, end - start, libc::MADV_DONTNEED_LOCKED]);
         }

@@ -17,18 +17,21 @@ use crate::engine::parallel::run_both;
 use crate::engine::process::Process;
 use crate::engine::refusals::RefusalList;
 use crate::engine::sys::memory::{self, PageRegion};
-use crate::engine::tracer::Tracer;
+use crate::engine::tracer::{Tracer, check_call_result};
 
 const REGION_BUFFER_LENGTH: usize = 8192;
 
 pub struct MemoryTracker {
-    userfaultfd: OwnedFd,
+    /// `None` for a process at its limit of descriptors. The freeze then copies all of its pages.
+    userfaultfd: Option<OwnedFd>,
     pagemap: File,
     regions: Vec<PageRegion>,
     /// The layout that the target has.
     mappings: Vec<Mapping>,
     /// The private pages that the target has.
     copied: Vec<Range>,
+    /// Mappings whose tracking has begun since the last round.
+    registered: Vec<Range>,
     /// Pages that the last round failed to read.
     pub unreadable: Vec<Range>,
 }
@@ -42,24 +45,33 @@ struct ScannedPages {
 impl MemoryTracker {
     /// The process must be stopped.
     pub fn create(tracer: &mut Tracer, tracee: &Tracee) -> Result<Self> {
-        let process = &tracee.process;
-        let mut batch = Batch::new(process.host_pid);
-        let call = batch.push(Sysno::userfaultfd, [memory::UFFD_USER_MODE_ONLY]);
-        let fd = batch.run(tracer, tracee)?.get(call) as i32;
-        let duplicate = process.duplicate_descriptor(fd);
-        let mut batch = Batch::new(process.host_pid);
-        batch.push(Sysno::close, words![fd]);
-        batch.run(tracer, tracee)?;
-        let userfaultfd = duplicate?;
-        memory::enable_write_tracking(&userfaultfd).context("enable write tracking")?;
         Ok(Self {
-            userfaultfd,
-            pagemap: File::open(process.get_path("pagemap"))?,
+            userfaultfd: create_userfaultfd(tracer, tracee)?,
+            pagemap: File::open(tracee.process.get_path("pagemap"))?,
             regions: vec![PageRegion::default(); REGION_BUFFER_LENGTH],
             mappings: Vec::new(),
             copied: Vec::new(),
+            registered: Vec::new(),
             unreadable: Vec::new(),
         })
+    }
+
+    /// Starts tracking the new mappings. The process must be stopped: the range of a mapping that it
+    /// has replaced meanwhile would split the new one, and make its `mremap` fail.
+    pub fn register_mappings(&mut self, process: &Process) -> Result<()> {
+        let Some(userfaultfd) = &self.userfaultfd else { return Ok(()) };
+        let text = process.read_file("maps")?;
+        let mut registered = Vec::new();
+        for (start, end) in list_ranges(&parse_mappings(&text)?, MapsEntry::has_private_pages) {
+            // After a failure the rounds skip the range, and the freeze copies all of it.
+            if !memory::is_page_tracked(&self.pagemap, start)?
+                && memory::register_range(userfaultfd, start, end).is_ok()
+            {
+                registered.push((start, end));
+            }
+        }
+        self.registered = unite_ranges(&self.registered, &registered);
+        Ok(())
     }
 
     /// Returns the layout's changes and the pages to copy since the previous call. The process may
@@ -76,11 +88,10 @@ impl MemoryTracker {
         }
         let mut entries = parse_mappings(&text)?;
         let mappings = convert_entries(&tracee.process, &mut entries, files, None)?;
-        for entry in entries.iter().filter(|entry| entry.has_private_pages() && !entry.is_tracked) {
-            // After a failure this scan skips the range, and the last one copies all of it.
-            let _ = memory::register_range(&self.userfaultfd, entry.range.0, entry.range.1);
-        }
-        let pages = self.scan_pages(&entries, true)?;
+        let pages = match self.scan_pages(&entries, true) {
+            Err(_) if !tracee.has_control_area() => return Ok(None),
+            result => result?,
+        };
         Ok(Some(self.record_changes(&entries, mappings, pages)))
     }
 
@@ -146,16 +157,37 @@ impl MemoryTracker {
         mappings: Vec<Mapping>,
         pages: ScannedPages,
     ) -> (LayoutUpdate, Vec<Range>) {
-        let mut update = compare_layouts(&self.mappings, &mappings, &self.copied);
+        // A mapping that was not tracked throughout is new, or `mremap` has moved it. Before Linux
+        // 6.13, the pages of a moved one stay marked clean.
+        let untracked =
+            list_ranges(entries, |entry| entry.has_private_pages() && !entry.is_tracked);
+        let replaced = unite_ranges(&untracked, &std::mem::take(&mut self.registered));
+        let mut update = compare_layouts(&self.mappings, &mappings, &self.copied, &replaced);
         let retained = subtract_ranges(&self.copied, &update.unmapped);
         update.discarded = subtract_ranges(&retained, &pages.present);
-        // Before Linux 6.13, `mremap` ends a mapping's tracking but leaves its pages marked clean.
-        let untracked = list_ranges(entries, |entry| !entry.is_tracked);
-        let stale = unite_ranges(&untracked, &std::mem::take(&mut self.unreadable));
+        let stale = std::mem::take(&mut self.unreadable);
         let missing = subtract_ranges(&pages.present, &subtract_ranges(&retained, &stale));
         (self.mappings, self.copied) = (mappings, pages.present);
         (update, unite_ranges(&pages.written, &missing))
     }
+}
+
+/// A userfaultfd belongs to the address space of the process that creates it.
+fn create_userfaultfd(tracer: &mut Tracer, tracee: &Tracee) -> Result<Option<OwnedFd>> {
+    let mut batch = Batch::new(tracee.process.host_pid);
+    let call = batch.push_fallible(Sysno::userfaultfd, [memory::UFFD_USER_MODE_ONLY]);
+    let fd = batch.run(tracer, tracee)?.get(call);
+    if fd == -i64::from(libc::EMFILE) {
+        return Ok(None);
+    }
+    check_call_result(Sysno::userfaultfd, fd)?;
+    let duplicate = tracee.process.duplicate_descriptor(fd as i32);
+    let mut batch = Batch::new(tracee.process.host_pid);
+    batch.push(Sysno::close, words![fd]);
+    batch.run(tracer, tracee)?;
+    let userfaultfd = duplicate?;
+    memory::enable_write_tracking(&userfaultfd).context("enable write tracking")?;
+    Ok(Some(userfaultfd))
 }
 
 fn list_ranges<'a>(

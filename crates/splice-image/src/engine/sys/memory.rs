@@ -14,6 +14,7 @@ const UFFDIO_REGISTER: u64 = 0xc020_aa00;
 const UFFDIO_REGISTER_MODE_WP: u64 = 2;
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
 const PM_SCAN_WP_MATCHING: u64 = 1;
+const PM_SCAN_CHECK_WPASYNC: u64 = 2;
 const PAGE_IS_WRITTEN: u64 = 1 << 1;
 const PAGE_IS_FILE: u64 = 1 << 2;
 const PAGE_IS_PRESENT: u64 = 1 << 3;
@@ -59,6 +60,20 @@ impl PageRegion {
     /// so swapped pages count as written.
     pub fn is_written(&self) -> bool {
         self.categories != 0
+    }
+}
+
+/// Whether a userfaultfd tracks the mapping that has the page at `address`.
+pub fn is_page_tracked(pagemap: &impl AsRawFd, address: u64) -> io::Result<bool> {
+    let mut region = PageRegion::default();
+    let (end, output) = (address + 4096, &raw mut region as u64);
+    let mut request = [96, PM_SCAN_CHECK_WPASYNC, address, end, 0, output, 1, 0, 0, 0, 0, 0];
+    // SAFETY: `request` is a `struct pm_scan_arg`, whose output vector is `region`.
+    match check_result(unsafe {
+        libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN as _, &raw mut request)
+    }) {
+        Err(error) if error.raw_os_error() == Some(libc::EPERM) => Ok(false),
+        result => result.map(|_| true),
     }
 }
 

@@ -20,6 +20,7 @@ use crate::engine::sys::ptrace::{Registers, get_registers, get_rseq_registration
 use crate::engine::sys::{join_time, split_time};
 use crate::engine::tracer::Tracer;
 
+const ERESTARTSYS: i64 = -512;
 /// Restarts the call, unless a signal handler runs first.
 const ERESTARTNOHAND: i64 = -514;
 const ERESTART_RESTARTBLOCK: i64 = -516;
@@ -60,6 +61,20 @@ fn find_relative_timeout(number: i64, arguments: &[u64; 6]) -> Option<TimeoutArg
     }
 }
 
+pub fn has_relative_timeout(number: i64, arguments: &[u64; 6]) -> bool {
+    match find_relative_timeout(number, arguments) {
+        Some(TimeoutArgument::Timespec(index, _)) => arguments[index] != 0,
+        timeout => timeout.is_some(),
+    }
+}
+
+/// Returns the descriptor of a blocking `connect` that `registers` will restart.
+pub fn find_interrupted_connect(registers: &Registers) -> Option<i32> {
+    let is_restarted = [ERESTARTSYS, ERESTARTNOHAND].contains(&registers.rax);
+    (registers.orig_rax == libc::SYS_connect && is_restarted)
+        .then(|| registers.get_arguments()[0] as i32)
+}
+
 /// Whether a call that a stop has ended with `EINTR` can be repeated. A wait for events with a
 /// timeout cannot: it would delay the program's timers, so it fails as after `SIGSTOP`.
 fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
@@ -69,7 +84,7 @@ fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
         Some(epoll_pwait2) => arguments[3] == 0,
         Some(rt_sigtimedwait) => arguments[2] == 0,
         Some(read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4) => true,
-        Some(write | writev | sendto | sendmsg | sendmmsg | sendfile) => true,
+        Some(write | writev | sendto | sendmsg | sendmmsg | sendfile | connect) => true,
         _ => false,
     }
 }
@@ -97,19 +112,21 @@ impl InterruptedCalls {
         if registers.rax != ERESTART_RESTARTBLOCK || number < 0 || number == RESTART_SYSCALL {
             return;
         }
-        let read_deadline =
-            |address| Some(now_ns.saturating_add(join_time(tracee.read_value(address).ok()?)));
+        let read_deadline = |start_ns: i64, address| {
+            Some(start_ns.saturating_add(join_time(tracee.read_value(address).ok()?)))
+        };
+        let start_ns = thread.sleep_start_ns.unwrap_or(now_ns);
         let known_deadline = known.map(|call| call.deadline_ns);
         let deadline_ns = match find_relative_timeout(number, &arguments) {
             None => return registers.rax = ERESTARTNOHAND,
             Some(TimeoutArgument::Timespec(_, Some(index))) if arguments[index] != 0 => {
-                read_deadline(arguments[index])
+                read_deadline(now_ns, arguments[index])
             }
             Some(TimeoutArgument::Timespec(index, _)) => {
-                known_deadline.or_else(|| read_deadline(arguments[index]))
+                known_deadline.or_else(|| read_deadline(start_ns, arguments[index]))
             }
             Some(TimeoutArgument::Milliseconds(index)) => known_deadline.or(Some(
-                now_ns + i64::from(arguments[index] as i32) * NANOSECONDS_PER_MILLISECOND,
+                start_ns + i64::from(arguments[index] as i32) * NANOSECONDS_PER_MILLISECOND,
             )),
         };
         if let Some(deadline_ns) = deadline_ns {

@@ -3,4 +3,5 @@
 mod credentials;
 pub mod interrupted;
 pub mod scheduling;
+pub mod sleep_time;
 pub mod state;

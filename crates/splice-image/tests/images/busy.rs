@@ -1,0 +1,80 @@
+//! Moves of a program that never rests.
+
+use std::{
+    io::Write,
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use splice_image::{ConnectionKey, DetachedConnection};
+
+use crate::host::{Fault, Host};
+
+const PORT: u16 = 7000;
+
+struct BusyServer {
+    host: Host,
+    _directory: tempfile::TempDir,
+}
+
+impl BusyServer {
+    fn start(arguments: &[&str]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("busy_server").display().to_string();
+        let mut compiler = Command::new("cc")
+            .args(["-O1", "-pthread", "-xc", "-", "-o", &path])
+            .stdin(Stdio::piped())
+            .spawn()
+            .unwrap();
+        compiler.stdin.take().unwrap().write_all(include_bytes!("busy_server.c")).unwrap();
+        assert!(compiler.wait().unwrap().success());
+        Self { host: Host::start(&[&[path.as_str()], arguments].concat()), _directory: directory }
+    }
+}
+
+fn exchange_request(host: &mut Host, key: ConnectionKey, line: &str, request_count: &mut u64) {
+    let connection = host.get_connection(key);
+    connection.send_line(line);
+    *request_count += 1;
+    assert_eq!(connection.receive_line(), request_count.to_string());
+}
+
+pub fn busy_program_survives_moves_and_aborts() {
+    let move_count = std::env::var("SPLICE_IMAGE_MOVES").map_or(24, |count| count.parse().unwrap());
+    let (mut server, mut request_count) = (BusyServer::start(&["64"]), 0);
+    let control = server.host.connect(PORT);
+    let mut client = server.host.connect(PORT);
+    exchange_request(&mut server.host, client, "", &mut request_count);
+    let faults = [Fault::None, Fault::ThawBeforeFreeze, Fault::None, Fault::ThawAfterStaging];
+    for fault in faults.into_iter().cycle().take(move_count) {
+        exchange_request(&mut server.host, control, "wait", &mut request_count);
+        let mut replace_client = |host: &mut Host| {
+            host.connections.remove(&client);
+            client = host.connect(PORT);
+            exchange_request(host, client, "", &mut request_count);
+        };
+        server.host.try_move(fault, &mut replace_client).unwrap();
+        assert_eq!(server.host.detached, [] as [DetachedConnection; 0]);
+        exchange_request(&mut server.host, client, "", &mut request_count);
+    }
+}
+
+/// Prints the engine's share of the pause, with 250 MB and 2,000 connections.
+pub fn measure_pause() {
+    let (mut server, mut request_count) = (BusyServer::start(&["61000", "quiet"]), 0);
+    let keys: Vec<_> = (0..2000).map(|_| server.host.connect(PORT)).collect();
+    let mut clients = keys.iter().cycle();
+    let mut send_requests = |host: &mut Host| {
+        clients
+            .by_ref()
+            .take(50)
+            .for_each(|key| exchange_request(host, *key, "", &mut request_count));
+    };
+    let measure_move = |_| {
+        server.host.try_move(Fault::None, &mut send_requests).unwrap();
+        server.host.pause
+    };
+    let mut pauses: Vec<Duration> = (0..21).map(measure_move).collect();
+    pauses.sort();
+    println!("minimum {:?}, median {:?}, maximum {:?}", pauses[0], pauses[10], pauses[20]);
+}

@@ -1,0 +1,127 @@
+//! The queues and the states of relayed connections.
+
+use std::{io::Write, net::Shutdown, time::Duration};
+
+use splice_image::{ConnectionKey, DetachedConnection};
+
+use crate::{
+    host::{Fault, wait_until},
+    python::{PORT, Python},
+};
+
+/// More than the buffers of a new connection hold.
+const PAYLOAD_BYTES: usize = 16 << 20;
+
+fn generate_payload(length: usize) -> Vec<u8> {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+/// The program's socket is `client`.
+fn accept_client(python: &mut Python) -> ConnectionKey {
+    let key = python.host.connect(PORT);
+    python.evaluate("(client := listener.accept()[0], payload := bytes(range(251)) * 70_000)[0]");
+    key
+}
+
+pub fn full_queues_and_half_closes_move() {
+    let mut python = Python::start();
+    let key = accept_client(&mut python);
+    let output_length: usize =
+        python.evaluate("client.send(payload, socket.MSG_DONTWAIT)").parse().unwrap();
+    python.evaluate("client.shutdown(socket.SHUT_WR)");
+    let socket = &python.host.get_connection(key).socket;
+    let input_length =
+        socket.send_with_flags(&generate_payload(PAYLOAD_BYTES), libc::MSG_DONTWAIT).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    assert!(input_length < PAYLOAD_BYTES && output_length < PAYLOAD_BYTES);
+    for fault in [Fault::ThawAfterStaging, Fault::None, Fault::None] {
+        python.host.try_move(fault, &mut |_| {}).unwrap();
+    }
+    python.evaluate("(join := start_thread(client.makefile('rb').read))");
+    let connection = python.host.get_connection(key);
+    connection.flush_input();
+    assert!(connection.receive_to_end() == generate_payload(output_length));
+    assert_eq!(python.evaluate(&format!("join() == payload[:{input_length}]")), "True");
+}
+
+pub fn restored_connection_carries_bulk_data() {
+    let mut python = Python::start();
+    let key = accept_client(&mut python);
+    python.host.move_program();
+    python.evaluate(
+        "start_thread(lambda: (client.sendall(client.makefile('rb').read()), client.close()))",
+    );
+    let (connection, payload) = (python.host.get_connection(key), generate_payload(PAYLOAD_BYTES));
+    connection.socket.write_all(&payload).unwrap();
+    connection.socket.shutdown(Shutdown::Write).unwrap();
+    assert!(connection.receive_to_end() == payload);
+}
+
+pub fn corked_output_moves() {
+    let mut python = Python::start();
+    let key = accept_client(&mut python);
+    let control = python.control;
+    let mut line_count = 0;
+    let mut write_corked = |host: &mut _| {
+        crate::python::evaluate(
+            host,
+            control,
+            "client.setsockopt(6, socket.TCP_CORK, 1), client.send(b'x')",
+        );
+        line_count += 1;
+    };
+    python.host.try_move(Fault::None, &mut write_corked).unwrap();
+    python.evaluate("client.close()");
+    assert_eq!(python.host.get_connection(key).receive_to_end(), b"x".repeat(line_count));
+}
+
+pub fn connection_that_the_relay_has_reset_stays_reset() {
+    let mut python = Python::start();
+    let (key, mut is_reset) = (accept_client(&mut python), false);
+    let mut reset_connection = |host: &mut crate::host::Host| {
+        if !std::mem::replace(&mut is_reset, true) {
+            let mut connection = host.connections.remove(&key).unwrap();
+            connection.send_line("last");
+            connection.socket.set_linger(Some(Duration::ZERO)).unwrap();
+        }
+    };
+    python.host.try_move(Fault::None, &mut reset_connection).unwrap();
+    python.host.move_program();
+    assert_eq!(python.evaluate("client.recv(9)"), "b'last\\n'");
+    python.evaluate("expect_errno(errno.ECONNRESET, lambda: client.recv(9))");
+}
+
+pub fn connections_without_a_descriptor_return_to_the_relay() {
+    let mut python = Python::start();
+    let closed = accept_client(&mut python);
+    let output_length = python
+        .evaluate("(client.send(payload, socket.MSG_DONTWAIT), client.close())[0]")
+        .parse()
+        .unwrap();
+    let unaccepted = python.host.connect(PORT);
+    python.host.get_connection(unaccepted).send_line("early");
+    python.host.move_program();
+    let expected = [
+        DetachedConnection::Unaccepted { key: unaccepted, input: b"early\n".into() },
+        DetachedConnection::Closed {
+            key: closed,
+            output: generate_payload(output_length),
+            is_reset: false,
+        },
+    ];
+    assert!(python.host.detached == expected);
+    assert_eq!(python.evaluate("select.select([listener], [], [], 0)[0]"), "[]");
+}
+
+/// No relay answers the SYN.
+pub fn connection_attempts_continue() {
+    let mut python = Python::start();
+    python.evaluate("(pending := socket.socket(), pending.setblocking(False), pending.connect_ex(('203.0.113.5', 80)))");
+    wait_until("the attempt", || {
+        (python.evaluate("pending.getsockopt(6, socket.TCP_INFO, 1)") == "b'\\x02'").then_some(())
+    });
+    let address = python.evaluate("pending.getsockname()");
+    python.host.move_program();
+    assert_eq!(python.evaluate("pending.getsockopt(6, socket.TCP_INFO, 1)"), "b'\\x02'");
+    assert_eq!(python.evaluate("pending.getsockname()"), address);
+}

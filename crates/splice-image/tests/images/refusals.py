@@ -1,0 +1,79 @@
+"""Kernel state that cannot move. Each case creates it, and yields a part of the expected cause."""
+
+import ctypes
+import fcntl
+import os
+import signal
+import socket
+import struct
+import tempfile
+import time
+from collections.abc import Iterator
+
+libc = ctypes.CDLL(None, use_errno=True)
+Refusal = Iterator[str]
+
+
+def refusal_of_unlisted_system_call() -> Refusal:
+    libc.syscall(999)
+    yield "called system call 999"
+
+
+def refusal_of_own_seccomp_filter() -> Refusal:
+    allow = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7FFF0000))
+    assert libc.syscall(317, 1, 0, struct.pack("HP", 1, ctypes.addressof(allow))) == 0
+    yield "called seccomp"
+
+
+def refusal_of_unlisted_prctl() -> Refusal:
+    assert libc.prctl(33, 1, 1, 0, 0) == 0
+    yield "called prctl with 0x21"
+
+
+def refusal_of_unlisted_socket_option() -> Refusal:
+    with socket.socket() as tcp:
+        tcp.setsockopt(socket.SOL_TCP, socket.TCP_MAXSEG, 1000)
+        yield "called setsockopt with level 6 and option 2"
+
+
+def refusal_of_netlink_socket() -> Refusal:
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW):
+        yield "holds a NETLINK socket"
+
+
+def refusal_of_inotify_watch() -> Refusal:
+    assert libc.inotify_add_watch(libc.inotify_init(), b"/usr", 2) >= 0
+    yield "holds an inotify watch"
+
+
+def refusal_of_terminal() -> Refusal:
+    os.openpty()
+    yield "holds the special file /dev/"
+
+
+def refusal_of_lock_on_host_file() -> Refusal:
+    with open("/etc/passwd") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        yield "a lock on /etc/passwd"
+
+
+def refusal_of_stopped_child() -> Refusal:
+    if (pid := os.fork()) == 0:
+        time.sleep(1000)
+    os.kill(pid, signal.SIGSTOP)
+    os.waitpid(pid, os.WUNTRACED)
+    yield "is stopped by a signal"
+
+
+def refusal_of_unix_socket_in_host_directory() -> Refusal:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        socket.create_server(f"{directory}/socket", family=socket.AF_UNIX),
+    ):
+        yield "/socket, outside the service's own directory"
+
+
+def refusal_of_descriptor_in_transit() -> Refusal:
+    sender, _receiver = socket.socketpair()
+    socket.send_fds(sender, [b"!"], [0])
+    yield "a Unix socket with descriptors in its queue"

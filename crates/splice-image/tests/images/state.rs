@@ -1,0 +1,144 @@
+//! Exact or refused: compares everything observable before and after a move.
+
+use splice_image::ImageError;
+
+use crate::{host::Fault, python::Python};
+
+/// Only a freeze finds these, because the survey of a running program duplicates no descriptor.
+const FREEZE_ONLY_REFUSALS: [&str; 2] =
+    ["refusal_of_unix_socket_in_host_directory", "refusal_of_descriptor_in_transit"];
+
+fn assert_unchanged(python: &mut Python, step: &str, action: impl FnOnce(&mut Python)) {
+    let changes = python.list_changes(action);
+    assert!(changes.is_empty(), "{step} changed the program:\n{}", changes.join("\n"));
+}
+
+/// The second move starts from a restored program.
+pub fn check_case(name: &str) {
+    let mut python = Python::start();
+    let changes =
+        python.list_changes(|python| drop(python.evaluate(&format!("next(case := {name}())"))));
+    // Running any code changes the content of memory.
+    assert!(
+        changes.iter().any(|line| !line.contains(" content ")),
+        "the observer misses the case's state"
+    );
+    assert_eq!(python.host.get_program().list_refusals(), []);
+    for (step, fault) in [
+        ("an abort", Fault::ThawAfterStaging),
+        ("a move", Fault::None),
+        ("a second move", Fault::None),
+    ] {
+        assert_unchanged(&mut python, step, |python| {
+            python.host.try_move(fault, &mut |_| {}).unwrap()
+        });
+    }
+    assert_eq!(python.evaluate("next(case, 'finished')"), "finished");
+}
+
+/// The state appears after the first round, so the pause has to carry it.
+pub fn check_case_during_move(name: &str) {
+    let mut python = Python::start();
+    let (control, mut expression) = (python.control, Some(format!("next(case := {name}())")));
+    let mut create_state = |host: &mut _| {
+        drop(expression.take().map(|text| crate::python::evaluate(host, control, &text)))
+    };
+    python.host.try_move(Fault::None, &mut create_state).unwrap();
+    assert_eq!(python.evaluate("next(case, 'finished')"), "finished");
+}
+
+pub fn check_refusal(name: &str) {
+    let mut python = Python::start();
+    let expected = python.evaluate(&format!("next(case := {name}())"));
+    if !FREEZE_ONLY_REFUSALS.contains(&name) {
+        let message = ImageError::Refused(python.host.get_program().list_refusals()).to_string();
+        assert!(message.contains(&expected), "{message:?} lacks {expected:?}");
+    }
+    assert_unchanged(&mut python, "a refusal", |python| {
+        let error = python.host.try_move(Fault::None, &mut |_| {}).unwrap_err();
+        assert!(
+            matches!(error, ImageError::Refused(_)) && error.to_string().contains(&expected),
+            "{error:?}"
+        );
+    });
+    python.evaluate("next(case, None)");
+}
+
+pub fn all_causes_are_reported_at_once() {
+    let mut python = Python::start();
+    let names = ["netlink_socket", "inotify_watch", "unlisted_prctl"];
+    let create_all = |host: &mut _, control| {
+        names.map(|name| {
+            crate::python::evaluate(host, control, &format!("next({name} := refusal_of_{name}())"))
+        })
+    };
+    let (control, mut causes) = (python.control, None);
+    let result = python.host.try_move(Fault::None, &mut |host| {
+        _ = causes.get_or_insert_with(|| create_all(host, control))
+    });
+    let surveyed = python.host.get_program().list_refusals();
+    assert_eq!(result, Err(ImageError::Refused(surveyed.clone())));
+    for cause in causes.unwrap() {
+        assert!(surveyed.iter().any(|refusal| refusal.to_string().contains(&cause)), "{cause}");
+    }
+}
+
+pub fn probed_features_are_absent_and_do_not_refuse() {
+    let mut python = Python::start();
+    // `io_uring_setup`, `io_setup`, `clone3` and `userfaultfd`.
+    let errors = python.evaluate(
+        "[(libc.syscall(number, 1, 0), ctypes.get_errno()) for number in (425, 206, 435, 323)]",
+    );
+    assert_eq!(errors, "[(-1, 38), (-1, 38), (-1, 38), (-1, 38)]");
+    python.host.move_program();
+}
+
+/// Each text reaches the target in another kind of record.
+pub fn comparison_detects_a_wrong_image() {
+    let cases: [(&[u8], &str, &str); 3] = [
+        (b"MARKER IN MEMORY", "(marker := 'marker in memory'.upper())", " content "),
+        (b"THREADMARK", "libc.prctl(15, b'threadmark'.upper())", "Name:"),
+        (
+            b"SOCKETMARK",
+            "(server := socket.create_server('\\0socketmark'.upper(), family=1))",
+            "getsockname",
+        ),
+    ];
+    for (text, expression, expected) in cases {
+        let mut python = Python::start();
+        python.evaluate(expression);
+        let changes = python.list_changes(|python| {
+            python.host.try_move(Fault::CorruptRecords(text), &mut |_| {}).unwrap()
+        });
+        assert!(
+            changes.iter().any(|line| line.contains(expected)),
+            "{changes:?} lacks {expected:?}"
+        );
+    }
+}
+
+/// With the whole timeout at each move, the sleeps would never end.
+pub fn sleeps_end_neither_early_nor_never() {
+    let mut python = Python::start();
+    let calls =
+        "lambda: libc.usleep(2_000_000), lambda: libc.sleep(2), lambda: libc.poll(None, 0, 2000)";
+    python.evaluate("(ends := [], start := time.monotonic())");
+    python.evaluate(&format!("[start_thread(lambda call=call: ends.append((call(), time.monotonic() - start >= 2))) for call in ({calls})]"));
+    let mut faults = [Fault::ThawBeforeFreeze, Fault::None, Fault::ThawAfterStaging, Fault::None]
+        .into_iter()
+        .cycle();
+    crate::host::wait_until("the sleeps to end", || {
+        python.host.try_move(faults.next().unwrap(), &mut |_| {}).unwrap();
+        (python.evaluate("len(ends)") == "3").then_some(())
+    });
+    assert_eq!(python.evaluate("ends"), "[(0, True), (0, True), (0, True)]");
+}
+
+/// The move comes after most of the sleep, and the call reports no remaining time.
+pub fn sleep_continues_with_its_remaining_time() {
+    let mut python = Python::start();
+    python.evaluate("(start := time.monotonic(), join := start_thread(lambda: (libc.usleep(6_000_000), time.monotonic())))");
+    python.evaluate("time.sleep(4), (moved := time.monotonic())");
+    python.host.move_program();
+    assert_eq!(python.evaluate("join()[0], start + 6 <= join()[1] < moved + 6"), "(0, True)");
+}
