@@ -31,8 +31,9 @@ launched for the old generation. A refusal by a target of the same build is firs
 The first design let control choose a takeover from any refusal that it knew. A blocker may have ended a second ago, so that would
 have discarded state that could move. Only a permanent refusal, or the source's answer to this very move, decides.
 
-Exit status 3 changes scripts such as `evacuate --force && reboot`. Status 0 would hide the loss, and status 1 would say that the
-host is not empty. `--discard-state` accepts the loss and gives 0.
+The first version exited with status 3 after such a loss. That stopped every `evacuate --force && reboot` that followed the manual
+of release 0.4.0, at the moment when the loss had already happened and only the reboot was left. It also made the test harness
+accept two statuses. `--force` is the operator's consent, so the status is 0 again. The result names each loss, and a warning goes to stderr.
 
 ## What only the leader knew
 

@@ -26,7 +26,6 @@ SPLICE_BINARY = str(
     Path(os.environ.get("SPLICE_BINARY", REPOSITORY_ROOT / "target/debug/splice")).resolve()
 )
 LEDGER_COMMAND = [SPLICE_BINARY, "example", "ledger"]
-LOSS_EXIT_STATUS = 3
 COMMAND_TIMEOUT_S = 90
 FIRST_PUBLIC_PORT = 10_000
 
@@ -60,7 +59,7 @@ def is_process_running(pid: int) -> bool:
 def run_splice(
     *arguments: str, check: bool = True, environment: dict[str, str] | None = None
 ) -> subprocess.CompletedProcess[str]:
-    """Run the binary. With `check`, a failed command fails the test and shows the output."""
+    """Run the binary. With `check`, a non-zero exit status fails the test and shows the output."""
     result = subprocess.run(
         [SPLICE_BINARY, *arguments],
         env=os.environ | (environment or {}),
@@ -69,8 +68,7 @@ def run_splice(
         timeout=COMMAND_TIMEOUT_S,
     )
     if check:
-        statuses = (0, LOSS_EXIT_STATUS) if "--force" in arguments else (0,)
-        assert result.returncode in statuses, f"{arguments} failed:\n{result.stdout}{result.stderr}"
+        assert result.returncode == 0, f"{arguments} failed:\n{result.stdout}{result.stderr}"
     return result
 
 

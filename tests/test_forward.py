@@ -165,8 +165,8 @@ def test_redis_without_namespaces_is_readdressed_and_moves_only_by_force(cluster
         assert {move["mode"] for move in moves} == {"readdress"}, "a second server was started"
         check_increments()
 
-        result = cluster.run_command("move", "redis", "--force", check=False)
-        assert (result.returncode, "state is lost" in result.stdout) == (3, True)
+        result = cluster.run_command("move", "redis", "--force")
+        assert "state is lost" in result.stdout
         with pytest.raises(ConnectionResetError):
             replies.readline()
     assert (

@@ -10,7 +10,7 @@ from typing import Any
 
 from playwright.sync_api import Browser, expect
 
-from cluster import LOSS_EXIT_STATUS, Cluster, wait_until
+from cluster import Cluster, wait_until
 from sidecar_commands import build_python_command, wrap_in_sidecar
 from test_recovery import connect_to_new_service
 from test_status import open_dashboard
@@ -118,10 +118,11 @@ def test_forced_takeover_and_restart_show_in_every_record(
         assert request_stream_id(client, b"INCR count\r\n") == ":1\r\n"
         cluster.run_command("readdress", "db")
         assert "loses its state" in cluster.run_command(*evacuation, "--dry-run").stdout
-        result = cluster.run_command(*evacuation, "--json", check=False)
+        result = cluster.run_command(*evacuation, "--json")
         assert wait_for_close_record(cluster, client.getsockname())["reason"] == "takeover"
     operation: dict[str, Any] = json.loads(result.stdout)
-    assert (result.returncode, operation["state_loss_count"]) == (LOSS_EXIT_STATUS, 1)
+    assert operation["state_loss_count"] == 1
+    assert "warning: --force has lost state" in result.stderr
     with socket.create_connection(address, 30) as client:
         assert request_stream_id(client, b"INCR count\r\n") == ":1\r\n"
     assert cluster.run_json("service", "get", "db")["generation"] == 2

@@ -86,12 +86,7 @@ fn main() -> ExitCode {
         Err(error) => {
             // `eprintln!` would panic, and so change the exit status, if the log's disk is full.
             let _ = writeln!(std::io::stderr(), "error: {error:#}");
-            let is_loss = error.is::<operator::loss::LossError>();
-            splice_node::exit_process(if is_loss {
-                operator::loss::LOSS_EXIT_STATUS.into()
-            } else {
-                1
-            })
+            splice_node::exit_process(1)
         }
     }
 }

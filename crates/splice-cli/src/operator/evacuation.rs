@@ -56,8 +56,7 @@ pub async fn finish_forced_evacuation(
         && restarted_names.len() + failover_count == operation.failed_count as usize
         && operation.cancelled_count + operation.lost_count == 0;
     if operation.has_succeeded() || has_only_restarts {
-        // With `discards_state`, the operator has accepted the losses.
-        let has_loss = !operation.losses.is_empty() && !discards_state;
+        let has_loss = !operation.losses.is_empty() || !restarted_names.is_empty();
         return print_completion(&session.output, &document, text, has_loss);
     }
     session.output.print_if_json(&document)?;

@@ -1,26 +1,15 @@
 //! The result of a forced command that has completed, but has lost state or clients.
 
+use std::io::Write;
+
 use anyhow::Result;
 use serde::Serialize;
 
 use super::output::Output;
 
-/// The exit status of such a command.
-pub const LOSS_EXIT_STATUS: u8 = 3;
-
-/// The error that makes a command exit with [`LOSS_EXIT_STATUS`].
-#[derive(Debug)]
-pub struct LossError;
-
-impl std::fmt::Display for LossError {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("--force has lost state or clients")
-    }
-}
-
-impl std::error::Error for LossError {}
-
-/// Prints the result of a completed command, and then fails if it `has_loss`.
+/// Prints the result of a completed command, which lists its losses. If it `has_loss`, a warning
+/// follows on stderr, for a script that discards stdout. The exit status stays 0, because `--force`
+/// has asked for that outcome.
 pub fn print_completion(
     output: &Output,
     document: &impl Serialize,
@@ -28,5 +17,9 @@ pub fn print_completion(
     has_loss: bool,
 ) -> Result<()> {
     output.print(document, |_| text)?;
-    if has_loss { Err(LossError.into()) } else { Ok(()) }
+    if has_loss {
+        // The result is printed, so a closed stderr must not fail the command.
+        let _ = writeln!(std::io::stderr(), "warning: --force has lost state or clients");
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ mod host;
 mod key;
 mod listen_url;
 mod logs;
-pub mod loss;
+mod loss;
 mod manifest;
 mod moves;
 mod operation;

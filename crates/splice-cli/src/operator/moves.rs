@@ -35,7 +35,7 @@ pub struct ReaddressArguments {
     #[command(flatten)]
     options: RequestOptions,
     /// Override one gateway's veto, reset the clients that block the move, and restart a service
-    /// whose state cannot move. After such a loss the exit status is 3.
+    /// whose state cannot move. The result lists each such loss.
     #[arg(long)]
     force: bool,
     /// Attempts before an abort is final [default: 3].

@@ -21,7 +21,7 @@ pub struct OperationOptions {
     #[arg(long, value_name = "COUNT")]
     pub concurrency: Option<u32>,
     /// Override one gateway's veto, reset the clients that block a move, and restart the services
-    /// whose state cannot move. After such a loss the exit status is 3.
+    /// whose state cannot move. The result lists each such loss.
     #[arg(long)]
     pub force: bool,
     /// List the services that would move, and change nothing.
