@@ -2,6 +2,8 @@
 
 use crate::world::World;
 
+const ISOLATION_DURATION_MS: u64 = 12_000;
+
 /// The faults in force on one process.
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Health {
@@ -119,6 +121,37 @@ impl World {
         }
         let healths = gateways.iter().map(|it| it.health).chain(agents.iter().map(|it| it.health));
         environment.print_trace("outage", healths.collect::<Vec<_>>());
+    }
+
+    /// Cuts one holder's host off for longer than a takeover needs, while random faults and moves
+    /// continue. Its processes keep running.
+    pub fn isolate_holder(&mut self, fault_probability: f64) {
+        let services = self.environment.control.map.list_services();
+        let Some(holder) = services.into_iter().find_map(|service| service.holder) else { return };
+        let until_ms = self.environment.now_ms + ISOLATION_DURATION_MS;
+        let health = Health {
+            control_cut_until_ms: until_ms,
+            data_cut_until_ms: until_ms,
+            ..Health::default()
+        };
+        self.environment.print_trace("isolation", (&holder.host, health));
+        self.environment.is_draining = false;
+        while self.environment.now_ms < until_ms {
+            if self.environment.draw_bool(0.01) {
+                self.request_move();
+            }
+            if self.environment.draw_bool(fault_probability) {
+                self.inject_fault();
+            }
+            for agent in self.agents.iter_mut().filter(|it| it.host == holder.host) {
+                agent.health = health;
+            }
+            for instance in self.instances.values_mut().filter(|it| it.launch.host == holder.host) {
+                instance.health = health;
+                self.disturbed_services.insert(instance.launch.service_id);
+            }
+            self.run_step(150);
+        }
     }
 
     /// Ends a host's processes for good. No operator removes it.

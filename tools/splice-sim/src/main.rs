@@ -108,6 +108,7 @@ mod tests {
             "dials to a reused address",
             "faults during a freeze",
             "expired gateway registrations",
+            "fences of a live holder",
             "permanent host losses",
             "reclaimed addresses",
             "clean ends",
@@ -123,11 +124,6 @@ mod tests {
         ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }
-        // Only about 26 of 2,000 seeds have this event, and any new frame reshuffles them.
-        let name = "fences of a live holder";
-        let further = run_seeds(2000..4000, Options::default()).expect("seed failed");
-        let count: u64 = [coverage, further].iter().filter_map(|it| it.get(name)).sum();
-        assert!(count > 20, "too few {name}: {count}");
     }
 
     #[test]

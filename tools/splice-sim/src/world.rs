@@ -23,6 +23,7 @@ pub const SERVICE_COUNT: usize = 2;
 const FAULT_STEP_COUNT: usize = 400;
 /// P7: every service serves through every gateway within this time after the last fault.
 const DRAIN_TIMEOUT_MS: u64 = 25_000;
+const LIVE_FENCE_SEED_INTERVAL: u64 = 10;
 
 pub struct World {
     pub environment: Environment,
@@ -74,24 +75,13 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
     if has_lost_host {
         world.destroy_host();
     }
-    let deadline_ms = world.environment.now_ms + DRAIN_TIMEOUT_MS;
-    while !world.is_drained() {
-        let is_on_time = world.environment.now_ms < deadline_ms;
-        assert!(
-            is_on_time,
-            "P7: no recovery; clients: {:?}; instances: {:?}; unfinished moves: {:?}",
-            world.gateways.iter().map(Gateway::describe_clients).collect::<Vec<_>>(),
-            world.instances.values().map(Instance::describe_state).collect::<Vec<_>>(),
-            world.list_unfinished_moves()
-        );
-        if has_lost_host {
-            world.cancel_queued_moves();
-        }
-        world.run_step(if options.has_replicas { failover::MAX_STEP_MS } else { 40 });
-    }
-    for service in world.environment.control.map.list_services() {
-        let is_disturbed = world.disturbed_services.contains(&service.service_id);
-        assert!(is_disturbed || service.generation == Generation(1), "P7: needless takeover");
+    world.drain(has_lost_host);
+    // Random faults fence a live holder in only about 1% of the seeds. This round comes last, so
+    // that it changes no earlier schedule.
+    if seed.is_multiple_of(LIVE_FENCE_SEED_INTERVAL) && !has_lost_host && !options.has_replicas {
+        world.isolate_holder(fault_probability);
+        world.end_faults();
+        world.drain(false);
     }
     world.environment.coverage
 }
@@ -208,6 +198,30 @@ impl World {
     fn end_faults(&mut self) {
         self.environment.is_draining = true;
         self.heal_faults();
+    }
+
+    /// Runs until everything has finished, and checks that no takeover was needless.
+    fn drain(&mut self, has_lost_host: bool) {
+        let options = self.environment.options;
+        let deadline_ms = self.environment.now_ms + DRAIN_TIMEOUT_MS;
+        while !self.is_drained() {
+            let is_on_time = self.environment.now_ms < deadline_ms;
+            assert!(
+                is_on_time,
+                "P7: no recovery; clients: {:?}; instances: {:?}; unfinished moves: {:?}",
+                self.gateways.iter().map(Gateway::describe_clients).collect::<Vec<_>>(),
+                self.instances.values().map(Instance::describe_state).collect::<Vec<_>>(),
+                self.list_unfinished_moves()
+            );
+            if has_lost_host {
+                self.cancel_queued_moves();
+            }
+            self.run_step(if options.has_replicas { failover::MAX_STEP_MS } else { 40 });
+        }
+        for service in self.environment.control.map.list_services() {
+            let is_disturbed = self.disturbed_services.contains(&service.service_id);
+            assert!(is_disturbed || service.generation == Generation(1), "P7: needless takeover");
+        }
     }
 
     pub fn heal_faults(&mut self) {
