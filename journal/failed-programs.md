@@ -29,4 +29,26 @@ Three cases were found only by following each command that `status` could name:
 A service that already runs the program keeps it, and a new service has no other. A replica that started before the failure is
 still promoted, because the alternative is the loss of the state.
 
+## The kept program
+
+Withholding costs availability, so an agent starts the old program where it can be sure to have all of it. The options were compared by reading.
+
+| option | result |
+|---|---|
+| Keep the files that the scan of imports finds | A program also opens files by computed names. Old modules beside new assets are a third build that nobody has tried. |
+| The same, if nothing else beside them has changed | It misses `/usr/share` beside `/usr/bin`, and any log file beside the program defeats it. |
+| Keep a native executable by a hard link or a descriptor | The same for its assets and plugins. A link also changes the file's `ctime`, so every agent would hash it again. |
+| Copy a declared directory, and start it at the copy's path | Virtual environments and wrapper scripts contain absolute paths, which lead back to the failed files. |
+| Copy a declared directory, and mount it over the original | Chosen. Every path means what it meant before. Only a service that declares one pays for a copy. |
+
+The mount needs no privilege: an agent that may not create a mount namespace creates a user namespace first. A forwarded server's mounts are
+prepared in another user namespace, which its sidecar must own, so it is left out.
+
+The copy is made after the start, and is not synced. Its checksum is verified after the copy and before each use, as are the program files outside the
+directory. The checksum is the CRC-32 and length that identify every program. It guards against accidents. Landlock keeps instances from writing to the
+copies, so SHA-256 would add nothing, and would read every file a second time.
+
+Agents do not fetch copies from each other. Control instead tries the hosts that have run the service right after the first withheld start. After SIGTERM
+that includes the holder's own host. In a host's shutdown, only another host that has run the program helps.
+
 **Tests.** `failed_builds/withheld_starts.rs` in `splice-map`, and `tests/test_failed_programs.py`.

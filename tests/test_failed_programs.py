@@ -9,16 +9,39 @@ from pathlib import Path
 
 import pytest
 
-from build_clients import SERVICE_COUNT, Rooms
-from cluster import Cluster, run_dev_cluster, wait_until
+from build_clients import SERVICE_COUNT, SERVICE_SOURCE, Rooms
+from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
+from forwarded_server import run_unprivileged_cluster
 
 NAMES = [f"room-{index}" for index in range(SERVICE_COUNT)]
+OPTIONS = ["--control-nodes=1", "--set=control.scheduler.min_healthy_ms=600000"]
+
+
+class DeclaredRooms(Rooms):
+    """Declares its directory. A build is a file that no scan finds, and is read for each reply."""
+
+    def __init__(self, cluster: Cluster, directory: Path, stack: contextlib.ExitStack) -> None:
+        (directory / "assets").mkdir(parents=True)
+        expression = f"{{open({str(directory / 'assets/build')!r}).read()}}"
+        (directory / "room.py").write_text(SERVICE_SOURCE.replace("{BUILD}", expression))
+        super().__init__(cluster, directory / "room.py", stack)
+        wait_until(lambda: self.list_copies("*.json"), "the copy of the program")
+
+    def get_command(self) -> list[str]:
+        return [f"--env=SPLICE_PROGRAM_DIRECTORY={self.script.parent}", *super().get_command()]
+
+    def install_build(self, build: str) -> None:
+        (self.script.parent / "assets/build").write_text(build)
+
+    def list_copies(self, pattern: str) -> list[Path]:
+        return list(
+            Path(self.cluster.get_node("host-1").data_directory).glob(f"programs/*/{pattern}")
+        )
 
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    options = ["--control-nodes=1", "--set=control.scheduler.min_healthy_ms=600000"]
-    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS) as cluster:
         yield cluster
 
 
@@ -95,3 +118,73 @@ def test_update_applies_at_once_to_a_withheld_service(rooms: Rooms, tmp_path: Pa
     rooms.install_build("fixed")
     cluster.run_command("service", "update", canary, *rooms.get_command())
     assert query_new_client(cluster, canary) == "fixed"
+
+
+@pytest.mark.parametrize("is_confined", [False, True])
+def test_declared_directory_restarts_and_moves_with_its_kept_copy(
+    is_confined: bool, tmp_path: Path
+) -> None:
+    with contextlib.ExitStack() as stack:
+        if is_confined:
+            cluster = stack.enter_context(run_unprivileged_cluster(*OPTIONS))
+        else:
+            cluster = stack.enter_context(run_dev_cluster(tmp_path / "cluster", *OPTIONS))
+        # Landlock grants a sibling of the agent's directory by its inode, which the copy lacks.
+        rooms = DeclaredRooms(cluster, cluster.directory / "program", stack)
+        canary, crashed, terminated = fail_trial(rooms)
+        holders = {name: cluster.get_holder(name) for name in [crashed, terminated]}
+        assert query_new_client(cluster, canary) == "first"
+
+        os.kill(holders[crashed]["pid"], signal.SIGKILL)
+        os.kill(holders[terminated]["pid"], signal.SIGTERM)
+        for name, holder in holders.items():
+            cluster.wait_for_new_holder(name, holder)
+        assert rooms.query_builds() == ["first"]
+        assert query_new_client(cluster, crashed) == "first"
+        assert (rooms.script.parent / "assets/build").read_text() == "failed"
+
+        cluster.run_command("rollout", "start", "--min-healthy=0")
+        assert [query_new_client(cluster, name) for name in NAMES] == ["failed"] * SERVICE_COUNT
+
+
+@pytest.mark.parametrize("changed_file", ["copy", "external"])
+def test_kept_copy_does_not_start_unless_it_is_the_whole_program(
+    cluster: Cluster, changed_file: str, tmp_path: Path
+) -> None:
+    library = tmp_path / "library"
+    library.write_text("first")
+
+    class RoomsWithLibrary(DeclaredRooms):
+        def get_command(self) -> list[str]:
+            return [f"--env=SPLICE_PROGRAM_FILES={library}", *super().get_command()]
+
+    with contextlib.ExitStack() as stack:
+        rooms = RoomsWithLibrary(cluster, tmp_path / "program", stack)
+        [copy] = rooms.list_copies("files/assets/build")
+        copy.chmod(0o600)
+        (copy if changed_file == "copy" else library).write_text("other")
+        canary, _, _ = fail_trial(rooms)
+        wait_for_withheld_start(cluster, canary)
+        log_file = Path(cluster.get_node("host-1").log_file)
+        wait_until(
+            lambda: "cannot start a kept program" in log_file.read_text(),
+            "the agent to reject its copy",
+        )
+        assert cluster.get_holder(canary) is None
+
+
+def test_unusable_program_directory_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "large").mkdir()
+    with (tmp_path / "large/file").open("w") as file:
+        file.truncate(3 << 30)
+    for host in cluster.run_json("host", "list")[1:]:
+        cluster.run_command("host", "cordon", host["name"])
+    for directory, expected in [
+        ("relative", "needs a working directory"),
+        (tmp_path / "large", "more than 2147483648 bytes"),
+        (cluster.get_node("host-1").data_directory, "overlaps the agent's files"),
+    ]:
+        listen = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
+        variable = f"--env=SPLICE_PROGRAM_DIRECTORY={directory}"
+        arguments = ["service", "create", "ledger", listen, variable, "--", *LEDGER_COMMAND]
+        assert expected in cluster.run_command(*arguments, check=False).stderr

@@ -68,6 +68,7 @@ pub(crate) async fn run(
         logs: Logs::new(&config, &directory),
         metrics: Metrics::default(),
         programs: Default::default(),
+        program_store: crate::programs::ProgramStore::new(directory.clone()),
         final_saves: Default::default(),
         redirects: Default::default(),
         reporter: client.spawn_reporter(path::AGENT_REPORTS),

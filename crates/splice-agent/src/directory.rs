@@ -63,6 +63,10 @@ impl DataDirectory {
         self.0.join("services")
     }
 
+    pub fn get_programs_path(&self) -> PathBuf {
+        self.0.join("programs")
+    }
+
     pub fn revocations_path(&self) -> PathBuf {
         self.0.join("revocations.json")
     }

@@ -16,7 +16,7 @@ use crate::{
     launcher::Launcher,
     logs::Logs,
     metrics::Metrics,
-    programs::ProgramDigests,
+    programs::{ProgramDigests, ProgramStore},
     redirects::Redirects,
     working_directories::WorkingDirectories,
 };
@@ -32,6 +32,7 @@ pub(crate) struct Host {
     pub final_saves: FinalSaves,
     pub launcher: Launcher,
     pub programs: ProgramDigests,
+    pub program_store: ProgramStore,
     pub redirects: Redirects,
     pub logs: Logs,
     pub metrics: Metrics,

@@ -28,6 +28,7 @@ use crate::{
     host::Host,
     logs::{InstanceLog, OutputRelay},
     process::Process,
+    programs::{Program, SelectedProgram},
     working_directories::WorkingDirectory,
 };
 
@@ -134,10 +135,10 @@ impl Supervisor {
             self.host.final_saves.wait_for_saves(launch_file.launch.service_id).await;
             anyhow::Ok(launch_file)
         };
-        let launch_file = tokio::select! {
+        let (launch_file, program) = tokio::select! {
             biased;
             () = stop => return Ok(None),
-            result = try_join(launch_request, self.wait_for_program_approval()) => result?.0,
+            result = try_join(launch_request, self.wait_for_program_approval()) => result?,
         };
         self.reconcile_addresses().await?;
         let (mut assignment, config) = (self.assignment.borrow().clone(), self.host.get_config());
@@ -148,8 +149,16 @@ impl Supervisor {
         ]);
         let (log, directory) =
             (self.log.clone(), self.working_directory.prepare_launch(&launch_file.launch));
+        let kept = match &program {
+            Some(SelectedProgram::Kept(kept)) => Some(kept.clone()),
+            _ => None,
+        };
         let (process, relay) =
-            self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
+            self.host.launcher.start_process(assignment, launch_file, log, directory, kept).await?;
+        if let Some(program) = program {
+            let (host, assignment) = (self.host.clone(), self.assignment.borrow().clone());
+            spawn_blocking(move || host.keep_program(&assignment, &program));
+        }
         crate::inventory::save_assignment(&self.host.directory, self.assignment.borrow().clone());
         self.host.metrics.launch_duration_seconds.observe(started_at.elapsed().as_secs_f64());
         tracing::info!(pid = process.record().pid, "started the instance");
@@ -157,12 +166,13 @@ impl Supervisor {
     }
 
     /// Returns at once if the program files are those that control expects.
-    async fn wait_for_program_approval(&self) -> Result<()> {
+    async fn wait_for_program_approval(&self) -> Result<Option<SelectedProgram>> {
         let (host, assignment) = (self.host.clone(), self.assignment.borrow().clone());
-        let Some(expected_digest) = assignment.program_digest else { return Ok(()) };
-        let program_digest =
-            spawn_blocking(move || host.programs.compute_digest(&assignment)).await?;
-        if program_digest != expected_digest {
+        let Some(expected_digest) = assignment.program_digest else { return Ok(None) };
+        let program = spawn_blocking(move || host.select_program(&assignment)).await??;
+        if let SelectedProgram::Installed(Program { digest: program_digest, .. }) = program
+            && program_digest != expected_digest
+        {
             let instance_id = self.instance_id;
             self.host
                 .reporter
@@ -172,7 +182,7 @@ impl Supervisor {
             };
             self.assignment.clone().wait_for(is_approved).await?;
         }
-        Ok(())
+        Ok(Some(program))
     }
 
     /// Follows the assignment until `process` exits, and returns the cause and the reason.

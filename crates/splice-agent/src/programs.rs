@@ -1,8 +1,12 @@
 //! Identifies the program of a command by the content of its files, which is equal on every host.
 
 mod libraries;
+mod mount;
+mod selection;
+mod store;
 #[cfg(test)]
 mod tests;
+mod tree;
 
 use std::{
     collections::HashMap,
@@ -14,14 +18,25 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use splice_api::AgentInstance;
 
-use self::libraries::{Import, ImportRules, list_libraries, read_imports};
+use self::{
+    libraries::{Import, ImportRules, list_libraries, read_imports},
+    tree::Tree,
+};
+pub(crate) use self::{
+    mount::ProgramMount,
+    selection::SelectedProgram,
+    store::{KeptProgram, ProgramStore},
+};
 
 /// Lists further files of a service's program, separated by colons.
 const PROGRAM_FILES_VARIABLE: &str = "SPLICE_PROGRAM_FILES";
+/// Names the directory that holds a service's whole program, and none of its data.
+const PROGRAM_DIRECTORY_VARIABLE: &str = "SPLICE_PROGRAM_DIRECTORY";
 /// Interpreters run such files without execute permission. Other arguments may name changing data.
 const SCRIPT_EXTENSIONS: [&str; 19] = [
     "cjs", "cts", "dll", "exs", "jar", "js", "lua", "mjs", "mts", "pck", "php", "pl", "py", "pyc",
@@ -31,7 +46,7 @@ const MAX_WORD_COUNT: usize = 256;
 /// Only the length of a file counts beyond this.
 const MAX_READ_BYTES: u64 = 4 << 30;
 const READ_BUFFER_BYTES: usize = 256 << 10;
-const MAX_CACHED_FILES: usize = 32_768;
+const MAX_CACHED_FILES: usize = 65_536;
 
 /// The device, inode, length and status change time of a file.
 type FileVersion = (u64, u64, u64, i64, i64);
@@ -45,6 +60,35 @@ struct FileSummary {
     imports: Arc<[OnceLock<Arc<[Import]>>; 2]>,
 }
 
+/// The program that is installed on this host.
+pub(crate) struct Program {
+    /// Never 0.
+    pub digest: u64,
+    /// Begins with those that the command names.
+    files: Vec<ProgramFile>,
+    named_file_count: usize,
+    declared_path: Option<PathBuf>,
+    tree: Option<Tree>,
+}
+
+impl Program {
+    /// Returns the files that a copy of the declared directory would not replace.
+    fn list_external_files(&self) -> Vec<ProgramFile> {
+        let Some((declared_path, tree)) = self.declared_path.as_ref().zip(self.tree.as_ref())
+        else {
+            return self.files.clone();
+        };
+        let resolve_file = |(path, metadata): &ProgramFile| {
+            let is_inside = path.starts_with(declared_path) || path.starts_with(&tree.root);
+            match path.canonicalize().ok().filter(|_| is_inside) {
+                Some(target) if target.starts_with(&tree.root) => None,
+                target => Some((target.unwrap_or(path.clone()), metadata.clone())),
+            }
+        };
+        self.files.iter().filter_map(resolve_file).collect()
+    }
+}
+
 /// Reads each version of a file once, however many launches need it at the same time.
 #[derive(Default)]
 pub(crate) struct ProgramDigests {
@@ -52,26 +96,43 @@ pub(crate) struct ProgramDigests {
 }
 
 impl ProgramDigests {
-    /// Returns the digest of the files that the command of `assignment` would run. It is never 0.
+    /// Reads the program that the command of `assignment` would run.
     ///
     /// Release 0.4.0 covered more files, and its digest holds until one of those changes.
-    pub fn compute_digest(&self, assignment: &AgentInstance) -> u64 {
+    pub fn scan_program(&self, assignment: &AgentInstance) -> Result<Program> {
         let programs = list_program_files(assignment);
-        let hash_with_libraries = |rules| {
+        let list_files = |rules| {
             let get_imports = |file: &ProgramFile| {
                 let imports = self.get_summary(file).unwrap_or_default().imports;
                 let read_file = || read_imports(&file.0, rules).unwrap_or_default().into();
                 imports[rules as usize].get_or_init(read_file).clone()
             };
-            let libraries = list_libraries(assignment, &programs, get_imports);
-            self.hash_files(&[&programs[..], &libraries].concat())
+            [&programs[..], &list_libraries(assignment, &programs, get_imports)].concat()
         };
-        let digest = hash_with_libraries(ImportRules::Current);
-        let is_earlier_digest = |&expected: &u64| {
-            ![0, digest].contains(&expected)
-                && expected == hash_with_libraries(ImportRules::Release0_4)
+        let (files, declared_path) =
+            (list_files(ImportRules::Current), get_declared_directory(assignment));
+        let read_tree = |path: &PathBuf| {
+            ensure!(path.is_absolute(), "a relative path needs a working directory");
+            Tree::read_directory(path.canonicalize()?, self)
         };
-        assignment.program_digest.filter(is_earlier_digest).unwrap_or(digest)
+        let tree = (declared_path.as_ref().map(read_tree).transpose())
+            .with_context(|| format!("cannot use {PROGRAM_DIRECTORY_VARIABLE}"))?;
+        let tree_checksum = tree.as_ref().map_or(0, |tree| tree.checksum);
+        let mut digest = self.hash_files(&files).wrapping_add(tree_checksum).max(1);
+        let is_known = |digest| {
+            assignment.program_digest == Some(digest)
+                || assignment.failed_program_digests.contains(&digest)
+        };
+        if ![0, digest].into_iter().any(is_known) && tree.is_none() {
+            let earlier_digest = self.hash_files(&list_files(ImportRules::Release0_4));
+            digest = if is_known(earlier_digest) { earlier_digest } else { digest };
+        }
+        Ok(Program { digest, files, named_file_count: programs.len(), declared_path, tree })
+    }
+
+    fn hash_paths(&self, paths: &[PathBuf]) -> io::Result<u64> {
+        let files = paths.iter().map(|path| Ok((path.clone(), path.metadata()?)));
+        Ok(self.hash_files(&files.collect::<io::Result<Vec<_>>>()?))
     }
 
     fn hash_files(&self, files: &[ProgramFile]) -> u64 {
@@ -108,6 +169,11 @@ impl ProgramDigests {
         }
         summary.clone()
     }
+}
+
+fn get_declared_directory(assignment: &AgentInstance) -> Option<PathBuf> {
+    let path = assignment.environment.get(PROGRAM_DIRECTORY_VARIABLE)?;
+    Some(Path::new(assignment.working_directory.as_deref().unwrap_or_default()).join(path))
 }
 
 /// Returns the executables and scripts that any word of the command names, as in `sh -c`.

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr,
+    ABI, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, PathFd, Ruleset, RulesetAttr,
     RulesetCreatedAttr, Scope,
 };
 use rustix::fs::{Mode, OFlags};
@@ -26,7 +26,7 @@ use crate::mounts::{list_aliases, read_mounts};
 /// The paths that no instance may open.
 #[derive(Clone)]
 pub(crate) struct Sandbox {
-    protected_paths: Vec<PathBuf>,
+    pub protected_paths: Vec<PathBuf>,
     /// Denies what the kernel's Landlock cannot.
     pub filter: Option<BpfProgram>,
 }
@@ -35,7 +35,7 @@ impl Sandbox {
     /// Fails if the kernel does not enforce Landlock.
     pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
         let mut sandbox = Self { protected_paths, filter: None };
-        sandbox.resolve_paths()?.build_ruleset(&[], None)?;
+        sandbox.resolve_paths()?.build_ruleset(&[], None, None)?;
         let is_enforced = |access: AccessFs| {
             let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
             ruleset.handle_access(access).is_ok()
@@ -74,6 +74,7 @@ impl Sandbox {
         &self,
         own_paths: &[&PathBuf],
         proc_directory: Option<OwnedFd>,
+        readable_directory: Option<&Path>,
     ) -> Result<OwnedFd> {
         // Listing stays allowed, or no instance could list `/`.
         let access: BitFlags<_> = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile;
@@ -89,6 +90,9 @@ impl Sandbox {
         }
         if let Some(descriptor) = proc_directory {
             ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
+        }
+        if let Some(path) = readable_directory {
+            ruleset = ruleset.add_rule(PathBeneath::new(PathFd::new(path)?, AccessFs::ReadFile))?;
         }
         Option::from(ruleset).context(
             "isolate_instances needs a kernel with Landlock enabled: add `landlock` to the `lsm` \

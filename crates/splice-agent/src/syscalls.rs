@@ -10,7 +10,9 @@ use std::{
     process::Command,
 };
 
-use rustix::thread::CapabilitySet;
+use rustix::thread::{CapabilitySet, UnshareFlags};
+
+use crate::programs::ProgramMount;
 
 /// A second descriptor of the marker, above those that shell redirections use.
 pub(crate) const MARKER_DESCRIPTOR: RawFd = 10;
@@ -38,6 +40,17 @@ pub(crate) fn detach_from_agent(command: &mut Command) -> &mut Command {
     };
     // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
     unsafe { command.pre_exec(detach) }
+}
+
+/// Gives the process of `command` a mount namespace that contains `mount`.
+pub(crate) fn enter_program_mount(command: &mut Command, mount: ProgramMount) {
+    // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
+    unsafe { command.pre_exec(move || mount.enter_namespace()) };
+}
+
+pub(crate) fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
+    // SAFETY: the descriptor table stays shared.
+    Ok(unsafe { rustix::thread::unshare_unsafe(flags - UnshareFlags::FILES) }?)
 }
 
 /// Confines the process to the Landlock `ruleset`.

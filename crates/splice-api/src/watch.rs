@@ -189,6 +189,10 @@ pub struct AgentInstance {
     /// It has retired, but a gateway with clients still needs its redirect, so the agent lets it run.
     #[serde(default)]
     pub is_redirect_extended: bool,
+    /// Control would not let it start with these. If the host's files have one of them, the agent
+    /// may start its copy of the program of `program_digest`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_program_digests: Vec<u64>,
 }
 
 /// What must happen to an instance's process.

@@ -279,6 +279,7 @@ impl RouteMap {
             program_digest: Some(instance.build.program_digest)
                 .filter(|_| !service.is_image_target(instance)),
             is_redirect_extended: instance.is_redirect_extended,
+            failed_program_digests: service.list_forbidden_programs(instance, &self.cluster),
         }
     }
 }

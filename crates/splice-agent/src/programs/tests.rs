@@ -54,7 +54,7 @@ fn compute_digest_in(
         ("BINARY", format!("{root}/opt/splice")),
         (PROGRAM_FILES_VARIABLE, "package-lock.json".into()),
     ];
-    ProgramDigests::default().compute_digest(&AgentInstance {
+    let assignment = AgentInstance {
         instance_id: InstanceId(1),
         service_id: ServiceId(1),
         service_name: String::new(),
@@ -66,7 +66,9 @@ fn compute_digest_in(
         pid: None,
         program_digest,
         is_redirect_extended: false,
-    })
+        failed_program_digests: Vec::new(),
+    };
+    ProgramDigests::default().scan_program(&assignment).unwrap().digest
 }
 
 #[test]

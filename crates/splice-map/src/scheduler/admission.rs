@@ -115,7 +115,7 @@ struct MovePlanner<'a, 'b> {
 impl<'a> MovePlanner<'a, '_> {
     fn plan_launch(&mut self, service: &'a ServiceRecord) {
         let requested = service.spec.host.as_ref().map(|host| self.capacity.check_target(host, 0));
-        let selection = match requested {
+        let selection = match requested.or_else(|| self.select_former_host(service, 0).map(Ok)) {
             Some(result @ (Ok(_) | Err(Blocker::HostBudget(_) | Blocker::TransferBudget(_)))) => {
                 result
             }
@@ -130,6 +130,12 @@ impl<'a> MovePlanner<'a, '_> {
             self.decisions
                 .push(Decision::Launch { service_id: service.id(), host: host.to_owned() });
         }
+    }
+
+    fn select_former_host(&self, service: &'a ServiceRecord, state_bytes: u64) -> Option<&'a str> {
+        let mut hosts =
+            service.iter_former_hosts().filter(|host| !self.observation.expects_power_off(host));
+        hosts.find_map(|host| self.capacity.check_target(host, state_bytes).ok())
     }
 
     fn plan_replicas(
@@ -325,6 +331,11 @@ impl<'a> MovePlanner<'a, '_> {
         self.capacity.check_source(source_host, state_bytes)?;
         if let Some(host) = &record.request.to {
             return self.capacity.check_target(host, state_bytes);
+        }
+        if record.departure.is_some()
+            && let Some(host) = self.select_former_host(service, state_bytes)
+        {
+            return Ok(host);
         }
         if record.request.address == AddressPolicy::Return
             && record.failed_hosts.is_empty()

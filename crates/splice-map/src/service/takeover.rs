@@ -61,6 +61,9 @@ pub(crate) struct Recovery {
     pub spare_target_id: Option<InstanceId>,
     #[serde(with = "As::<Since5>")]
     pub withheld_start: Option<Box<WithheldStart>>,
+    /// The host of the holder that was fenced last.
+    #[serde(with = "As::<Since5>")]
+    pub fenced_host: Option<String>,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -222,6 +225,9 @@ impl ServiceRecord {
         let is_rescue = |it: &MoveRecord| it.evacuated_host.is_some() || it.departure.is_some();
         for move_id in self.list_queued_moves(|it| is_rescue(it) && cluster.is_version_4()) {
             self.finish_move(move_id, MoveOutcome::Failed, Some(reason.to_owned()), cluster);
+        }
+        if let Some(holder) = self.get_holder().filter(|_| cluster.is_version_5()) {
+            self.recovery.fenced_host = Some(holder.host.clone());
         }
         self.end_generation();
         if self.recovery.has_unknown_instances {

@@ -10,7 +10,7 @@ use splice_proto::id::{Epoch, InstanceId};
 
 use super::{Trial, TrialSubject};
 use crate::{
-    service::{Build, InstanceRecord, InstanceRole, MoveGoal, MoveRecord, ServiceRecord},
+    service::{Build, InstanceRecord, InstanceRole, MoveGoal, MoveRecord, Recovery, ServiceRecord},
     state::Cluster,
 };
 
@@ -50,6 +50,32 @@ impl ServiceRecord {
             && self.holder_epoch != Epoch(0)
             && (matches!(self.get_role(instance), InstanceRole::Replica | InstanceRole::Probe)
                 || self.find_rollout(instance.build).is_none())
+    }
+
+    /// Returns the programs with which `instance` must not start, if it has not started yet.
+    pub fn list_forbidden_programs(
+        &self,
+        instance: &InstanceRecord,
+        cluster: &Cluster,
+    ) -> Vec<u64> {
+        let digests = cluster.failed_programs.iter().copied().filter(|_| instance.pid.is_none());
+        digests.filter(|&digest| self.is_program_forbidden(instance, digest, cluster)).collect()
+    }
+
+    /// Iterates over the hosts that a withheld start tries first. They have run the service, so
+    /// their agents may have kept its program.
+    pub fn iter_former_hosts(&self) -> impl Iterator<Item = &str> {
+        let Recovery { withheld_start, fenced_host, start_failure_hosts, .. } = &self.recovery;
+        let last_host = match self.get_holder() {
+            Some(holder) => self.get_terminating_move().map(|_| &holder.host),
+            None => fenced_host.as_ref(),
+        };
+        let hosts = last_host.into_iter().chain(self.previous_holder.as_ref().map(|it| &it.host));
+        let is_untried = move |host: &&String| {
+            withheld_start.as_ref().is_some_and(|it| !it.hosts.contains(host))
+                && !start_failure_hosts.contains(host)
+        };
+        hosts.filter(is_untried).map(String::as_str)
     }
 
     /// Returns whether `digest` has failed a trial, and is not what the service runs.

@@ -141,3 +141,28 @@ fn replica_does_not_run_a_failed_program() {
     fleet.run_for(LONG_WAIT_MS);
     assert_eq!(fleet.get_service("s0").unprotected_reason, None);
 }
+
+#[test]
+fn withheld_start_goes_next_to_the_host_that_may_have_kept_the_program() {
+    for is_terminating in [false, true] {
+        let mut fleet = create_fleet();
+        fleet.apply(Command::CordonHost { name: "h0".to_owned(), is_cordoned: false }).unwrap();
+        let holder = fleet.get_holder("s0");
+        match is_terminating {
+            true => fleet.report(holder.instance_id, InstanceReport::MoveRequested),
+            false => fleet.report_exit(holder.instance_id),
+        }
+        let mut hosts = Vec::new();
+        while hosts.len() < 2 {
+            fleet.tick();
+            for (host, it) in fleet.list_instances() {
+                if it.pid.is_none() && it.directive == Directive::Run {
+                    assert_eq!(it.failed_program_digests, [2]);
+                    hosts.push(host.clone());
+                }
+                fleet.step_instance(&host, &it);
+            }
+        }
+        assert!(hosts.contains(&holder.host), "{hosts:?}");
+    }
+}
