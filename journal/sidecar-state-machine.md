@@ -44,6 +44,27 @@ previous reply. With a replica, two such moves stalled clients for 5.04 and 4.97
 With `is_drained` there is no such wait. No library can serve both kinds of hook unchanged: a hook that waits and a hook
 that is half done look the same. A hook that never ends now blocks forced moves too.
 
+## A hook must not cost the replica
+
+Tests on a cluster found two faults in that cost. An ordinary move gave up the replica. And after SIGTERM, a hook that never ended first
+dropped the replica and then blocked the move, so the service was lost at the termination timeout. Without any move, it would have failed over.
+
+**A holder that must leave now exits when a checkpoint fails or times out.** The replica's checkpoint precedes the hook, so the failover
+undoes the hook as a whole. The loop that ruled this out above cannot occur, because the holder had to leave anyway.
+
+For an ordinary move, the hook waits for a client, the client for a checkpoint, and the checkpoint for the hook. One of them must give way.
+
+| option | why not |
+|---|---|
+| Refuse every asynchronous drain hook of a replicated service. | It is the only complete rule, but it also refuses short hooks that work. |
+| Take checkpoints inside a hook that has changed nothing. | The hook may change the state after any later `await`, and Node does not show when it resumes. |
+| Cancel every Python hook, as 0.4.0 did. | A slow flush would stay half done. |
+| Only abort the move. | The hook goes on, and still blocks the checkpoint. |
+| **Refuse the move after 4 s, and end the hook where that is safe.** | Chosen. |
+
+Python withholds events during such a hook, so equal snapshots before and inside it prove that it has changed nothing. Cancelling it then equals
+a failover to the checkpoint before it. TypeScript can only abort the signal. A hook that goes on still costs the replica, once for each process.
+
 ## A handler that waits for withheld input
 
 Nothing shows whether a suspended handler waits for I/O or for another client's message. These options were weighed by argument.
@@ -68,5 +89,5 @@ because the hook is the declared way to end these waits.
 
 ## Tests
 
-`tests/test_move_hooks.py` runs both libraries on a cluster. 9 of its 10 cases fail on 0.4.0. `sdk/conformance/hook_cases.py` and
+`tests/test_move_hooks.py` runs both libraries on a cluster. `sdk/conformance/hook_cases.py` and
 `checkpoint_cases.py` check the order of hooks in all three libraries.

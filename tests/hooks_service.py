@@ -52,15 +52,36 @@ class Bank(Service):
             self.context.mark_dirty(1)
         return self.flush_batch() if SCENARIO == "slow_drain" else None
 
+    async def wait_for_turns(self) -> None:
+        for _ in range(3):
+            self.next_turn = asyncio.Event()
+            await self.next_turn.wait()
+
+    async def discard_balance(self) -> None:
+        """Change the state, and never restore it."""
+        self.balance -= 1000
+        await asyncio.Event().wait()
+
+    async def handle_timer(self, key: int) -> None:
+        await self.discard_balance()
+
+    if SCENARIO == "waiting_drain":
+        handle_drain = wait_for_turns
+    if SCENARIO == "hung_drain":
+        handle_drain = discard_balance
+    if SCENARIO == "hung_freeze":
+        handle_freeze = discard_balance
     if SCENARIO == "slow_freeze":
         handle_freeze = flush_batch
 
     async def handle_data(self, stream: int, data: bytes) -> None:
         self.batch += int(data)
         self.context.send(stream, f"{self.balance + self.batch}\n")
+        if self.next_turn:
+            self.next_turn.set()
+        if SCENARIO == "hung_timer":
+            self.context.set_timer(1, 0)
         if SCENARIO == "turns":
-            if self.next_turn:
-                self.next_turn.set()
             self.next_turn = asyncio.Event()
             await self.next_turn.wait()
 

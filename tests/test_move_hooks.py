@@ -12,12 +12,12 @@ from subprocess import CompletedProcess
 
 import pytest
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, is_process_running, wait_until
 from sidecar_commands import LANGUAGES, build_node_command, build_python_command, wrap_in_sidecar
 
 TIMEOUT_S = 60
-# Below the 4 and 5 s after which the waits that these tests exclude would end by themselves.
-MAX_STALL_S = 3.5
+# An overdue freeze hook may stall clients for 1.3 s, and a handler that waits for input for 1.4 s.
+MAX_STALL_S = 2
 
 
 class Bank:
@@ -54,6 +54,9 @@ class Bank:
         self.stack.callback(self.unblock_service)
         return executor.submit(self.cluster.run_command, "move", self.name, *options, check=False)
 
+    def get_replica_pids(self) -> list[int]:
+        return [it["pid"] for it in self.cluster.run_json("service", "get", self.name)["replicas"]]
+
     def wait_until_blocked(self) -> int:
         """Return the pid of the sidecar whose service is blocked."""
         path = wait_until(lambda: next(self.directory.glob("blocked-*"), None), "the blocked hook")
@@ -82,6 +85,44 @@ def test_failover_inside_the_drain_hook_loses_nothing(bank: Bank) -> None:
     assert bank.deposit_amount(client, 1) == 101
 
 
+def test_drain_hook_that_waits_for_clients_keeps_the_replica(bank: Bank) -> None:
+    bank.start_service("waiting_drain", has_replica=True)
+    client, replica_pids = bank.connect_client(), bank.get_replica_pids()
+    move, total = bank.start_move(), 0
+    while not move.done():
+        total += 1
+        assert bank.deposit_amount(client, 1) == total
+    assert "has blocked the replica" in move.result().stdout + move.result().stderr
+    assert bank.get_replica_pids() == replica_pids
+    os.kill(bank.cluster.get_holder(bank.name)["pid"], signal.SIGKILL)
+    assert bank.deposit_amount(client, 1) == total + 1
+
+
+def test_half_done_drain_hook_is_not_cancelled_and_not_tried_again(bank: Bank) -> None:
+    bank.start_service("slow_drain", has_replica=True)
+    client = bank.connect_client()
+    assert bank.deposit_amount(client, 100) == 100
+    assert bank.start_move().result().returncode != 0
+    bank.unblock_service()
+    wait_until(lambda: bank.deposit_amount(client, 0) == 100, "the end of the hook")
+    wait_until(lambda: "in_sync" in str(bank.cluster.run_json("service", "get", bank.name)), "sync")
+    result = bank.start_move().result()
+    assert "has blocked the replica" in result.stdout + result.stderr
+    assert bank.start_move("--force").result().returncode == 0
+    assert bank.deposit_amount(client, 1) == 101
+
+
+@pytest.mark.parametrize("scenario", ["hung_drain", "hung_freeze"])
+def test_sigterm_fails_over_if_a_hook_never_ends(bank: Bank, scenario: str) -> None:
+    bank.start_service(scenario, has_replica=True)
+    client = bank.connect_client()
+    assert bank.deposit_amount(client, 100) == 100
+    pid = bank.cluster.get_holder(bank.name)["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(pid), "the holder to exit", 100)
+    assert bank.deposit_amount(client, 1) == 101
+
+
 @pytest.mark.parametrize("has_replica", [False, True])
 def test_overdue_freeze_hook_ends_while_clients_are_served(bank: Bank, has_replica: bool) -> None:
     bank.start_service("slow_freeze", has_replica)
@@ -104,6 +145,7 @@ def test_forced_move_serves_clients_until_the_target_has_caught_up(bank: Bank) -
     move = bank.start_move("--force", "--max-attempts=1")
     bank.wait_until_blocked()
     assert bank.deposit_amount(client, 1) == 2
+    assert bank.longest_stall_s < MAX_STALL_S
     bank.unblock_service()
     assert move.result().returncode == 0
     assert bank.deposit_amount(client, 1) == 3

@@ -7,6 +7,7 @@ export const ANSWERS_REQUESTS_FLAG = 2;
 export const GETS_PINGS_FLAG = 4;
 export const ANSWERS_PINGS_FLAG = 8;
 export const CHECKPOINTS_FLAG = 16;
+export const PROTECTED_MOVE = 2;
 
 /** The payload of `Version`. */
 export const DEFAULT_TIMEOUTS = {
@@ -26,6 +27,10 @@ export const DEFAULT_TIMEOUTS = {
   interrupt_ms: 400,
   /** How long after its start the freeze hook of an aborted move stalls clients. */
   freeze_hook_ms: 1300,
+  /** After this time in its drain hook, a protected move is refused. */
+  drain_hook_ms: 4000,
+  /** The time that this hook then has to end, before the replica is dropped. */
+  drain_hook_end_ms: 1000,
   /** How long a terminated or finished service waits for its work. */
   stop_ms: 2000,
 };

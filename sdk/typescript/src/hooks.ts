@@ -12,20 +12,45 @@ export class MoveHooks {
   /** The `handleAbort` that is queued behind that hook. */
   #queuedAbort?: Promise<void>;
   #hasCalledFreeze = false;
+  #hasDrainCostReplica = false;
 
   constructor(
     private readonly service: Service,
     private readonly state: InstanceState,
   ) {}
 
-  async callDrainHook(move: MoveInfo): Promise<void> {
+  /** With `isProtected`, it refuses the move before a checkpoint that waits drops the replica. */
+  async callDrainHook(move: MoveInfo, isProtected: boolean): Promise<void> {
     const { holds, timeouts } = this.state;
+    if (isProtected && this.#hasDrainCostReplica) throw this.#buildDrainRefusal();
     const oldWork = holds.findBlocker(performance.now() - timeouts.refusal_age_ms);
     if (this.#queuedAbort && oldWork && !move.isForced) throw new MoveRefusedError(oldWork);
     if (this.#queuedAbort) await this.#queuedAbort.then(() => move.signal.throwIfAborted());
+    if (isProtected) return this.#callProtectedDrainHook(move);
     const result = this.service.handleDrain?.(move);
     // An adapter's hook only waits, and ends at an abort.
     await (this.service.isBusy ? result : this.#awaitHook("handleDrain", result));
+  }
+
+  async #callProtectedDrainHook(move: MoveInfo): Promise<void> {
+    const { timeouts } = this.state;
+    const controller = new AbortController();
+    move.signal.addEventListener("abort", () => controller.abort(move.signal.reason));
+    const result = this.service.handleDrain?.({ ...move, signal: controller.signal });
+    const outcome = Promise.resolve(this.#awaitHook("handleDrain", result));
+    if (await waitWithTimeout(outcome, timeouts.drain_hook_ms)) return;
+    controller.abort("the move was aborted");
+    const completion = outcome.catch(() => {});
+    if (!(await waitWithTimeout(completion, timeouts.drain_hook_end_ms)))
+      this.#hasDrainCostReplica = true;
+    throw this.#buildDrainRefusal();
+  }
+
+  #buildDrainRefusal(): MoveRefusedError {
+    return new MoveRefusedError(
+      `handleDrain has blocked the replica for ${this.state.timeouts.drain_hook_ms / 1000} s; ` +
+        "wait in isDrained instead, or force the move",
+    );
   }
 
   /** Calls `handleFreeze`, unless this move has done so. */

@@ -11,7 +11,7 @@ import {
 } from "./awaiting.js";
 import { encodeUint64s } from "./codec.js";
 import { type Failure, reportFailure } from "./failure.js";
-import { Event, Reply } from "./frames.js";
+import { Event, PROTECTED_MOVE, Reply } from "./frames.js";
 import { MoveRefusedError } from "./holds.js";
 import type { MoveHooks } from "./hooks.js";
 import { Quiescence } from "./quiescence.js";
@@ -35,6 +35,7 @@ export class Source {
   /** The ids of the requests, oldest first. */
   #unansweredIds: number[] = [];
   #isCheckpointRunning = false;
+  #isMoveProtected = false;
   /** The first failure of this move. Every later request is answered with it. */
   #failure?: Failure;
   #move: MoveInfo = { isForced: false, signal: this.#controller.signal };
@@ -54,7 +55,8 @@ export class Source {
   scheduleStep(type: Event, id: number): void {
     const { signal } = this.#controller;
     const needsAnswer = type !== Event.Prepare && type !== Event.Track;
-    if (type === Event.Prepare) this.#move.isForced = id === 1;
+    if (type === Event.Prepare)
+      [this.#move.isForced, this.#isMoveProtected] = [id === 1, id === PROTECTED_MOVE];
     if (needsAnswer) this.#unansweredIds.push(id);
     this.#lastStep = this.#lastStep.then(async () => {
       try {
@@ -127,7 +129,7 @@ export class Source {
   async #drainService(): Promise<void> {
     const { isForced, signal } = this.#move;
     const { holds, timeouts } = this.state;
-    await this.hooks.callDrainHook(this.#move);
+    await this.hooks.callDrainHook(this.#move, this.#isMoveProtected);
     const isDraining = () => ((this.service.isDrained?.() ?? true) ? undefined : true);
     await waitForBlockers(isDraining, isForced ? timeouts.blocking_age_ms : Infinity, signal);
     const startTime = performance.now();

@@ -22,6 +22,17 @@ async function flushBatch() {
   balance += amount;
 }
 
+async function waitForTurns(signal) {
+  signal.addEventListener("abort", () => endTurn());
+  for (let index = 0; index < 3 && !signal.aborted; index++)
+    await new Promise((resolve) => (endTurn = resolve));
+}
+
+async function discardBalance() {
+  balance -= 1000;
+  await new Promise(() => {});
+}
+
 await serve((context) => ({
   snapshot: () => JSON.stringify([balance, batch]),
   restore(snapshot) {
@@ -29,15 +40,19 @@ await serve((context) => ({
   },
   snapshotPart: () => "part",
   restorePart: waitUntilUnblocked,
-  handleDrain() {
+  handleTimer: discardBalance,
+  handleDrain({ signal }) {
     if (scenario === "late_part") context.markDirty(1);
     if (scenario === "slow_drain") return flushBatch();
+    if (scenario === "waiting_drain") return waitForTurns(signal);
+    if (scenario === "hung_drain") return discardBalance();
   },
-  handleFreeze: scenario === "slow_freeze" ? flushBatch : undefined,
+  handleFreeze: { slow_freeze: flushBatch, hung_freeze: discardBalance }[scenario],
   async handleData(stream, data) {
     batch += Number(data);
     context.send(stream, `${balance + batch}\n`);
     endTurn();
+    if (scenario === "hung_timer") context.setTimer(1, 0);
     if (scenario === "turns") await new Promise((resolve) => (endTurn = resolve));
   },
 }));

@@ -29,6 +29,7 @@ pub(crate) struct Blockers {
     /// The streams that `interrupt_stream` has ended since the last report of an attempt.
     pub(crate) interrupted_count: u64,
     pub(crate) is_move_forced: bool,
+    pub(crate) is_move_protected: bool,
     /// The service has called `extend_prepare` since the source last checked its progress.
     pub(crate) is_prepare_extended: bool,
     pub(crate) should_repeat_prepare: bool,
@@ -50,6 +51,11 @@ impl Context {
     /// close the connections that block it, instead of returning a [`MoveRefusal`].
     pub fn is_move_forced(&self) -> bool {
         self.blockers.is_move_forced
+    }
+
+    /// Returns whether the current move must be refused if it would cost the service its replica.
+    pub fn is_move_protected(&self) -> bool {
+        self.blockers.is_move_protected
     }
 
     /// Ends a stream that blocks a forced move, so that its client knows to retry. A WebSocket gets

@@ -32,7 +32,7 @@ pub(super) struct MoveProtection {
     /// Set from the release until the gate opens.
     gated_release: Option<Release>,
     is_relay_started: bool,
-    is_holder_departing: bool,
+    pub(super) is_holder_departing: bool,
     can_report: bool,
     reported_support: Option<bool>,
 }

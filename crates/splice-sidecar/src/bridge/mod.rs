@@ -35,8 +35,8 @@ use self::{
     commands::{PendingAnswers, apply_command, encode_writable},
     descriptions::{describe_close, describe_stream},
     event_window::{EventWindow, OPEN_BYTES},
-    frame::{Command, DEFAULT_TIMEOUTS, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
-    hello::Hello,
+    frame::{Command, DEFAULT_TIMEOUTS, Event, Frame, MAX_PAYLOAD_BYTES, PROTECTED_MOVE, Reply},
+    hello::{Hello, Version},
     input_quota::InputQuotas,
     state::{ChildState, Effect, Lifecycle},
 };
@@ -468,7 +468,12 @@ impl Service for Bridge {
     }
 
     fn handle_prepare(&mut self, context: &mut Context) {
-        self.channel.push_event(Event::Prepare, context.is_move_forced().into(), &[]);
+        let mode = if context.is_move_protected() && self.hello.version == Version::V4 {
+            PROTECTED_MOVE
+        } else {
+            context.is_move_forced().into()
+        };
+        self.channel.push_event(Event::Prepare, mode, &[]);
         self.state.handle_prepare();
     }
 

@@ -7,6 +7,7 @@ pub const ANSWERS_REQUESTS_FLAG: u64 = 2;
 pub const GETS_PINGS_FLAG: u64 = 4;
 pub const ANSWERS_PINGS_FLAG: u64 = 8;
 pub const CHECKPOINTS_FLAG: u64 = 16;
+pub const PROTECTED_MOVE: u64 = 2;
 
 /// The payload of `Version`.
 #[derive(Debug, Clone, Copy, serde::Serialize)]
@@ -27,6 +28,10 @@ pub struct Timeouts {
     pub interrupt_ms: u64,
     /// How long after its start the freeze hook of an aborted move stalls clients.
     pub freeze_hook_ms: u64,
+    /// After this time in its drain hook, a protected move is refused.
+    pub drain_hook_ms: u64,
+    /// The time that this hook then has to end, before the replica is dropped.
+    pub drain_hook_end_ms: u64,
     /// How long a terminated or finished service waits for its work.
     pub stop_ms: u64,
 }
@@ -40,6 +45,8 @@ pub const DEFAULT_TIMEOUTS: Timeouts = Timeouts {
     input_stall_ms: 1000,
     interrupt_ms: 400,
     freeze_hook_ms: 1300,
+    drain_hook_ms: 4000,
+    drain_hook_end_ms: 1000,
     stop_ms: 2000,
 };
 

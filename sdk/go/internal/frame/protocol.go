@@ -11,6 +11,7 @@ const (
 	GetsPingsFlag       = 4
 	AnswersPingsFlag    = 8
 	CheckpointsFlag     = 16
+	ProtectedMove       = 2
 )
 
 // Timeouts is the payload of Version.
@@ -31,6 +32,10 @@ type Timeouts struct {
 	Interrupt Milliseconds `json:"interrupt_ms"`
 	// How long after its start the freeze hook of an aborted move stalls clients.
 	FreezeHook Milliseconds `json:"freeze_hook_ms"`
+	// After this time in its drain hook, a protected move is refused.
+	DrainHook Milliseconds `json:"drain_hook_ms"`
+	// The time that this hook then has to end, before the replica is dropped.
+	DrainHookEnd Milliseconds `json:"drain_hook_end_ms"`
 	// How long a terminated or finished service waits for its work.
 	Stop Milliseconds `json:"stop_ms"`
 }
@@ -45,6 +50,8 @@ var DefaultTimeouts = Timeouts{
 	InputStall:      1000,
 	Interrupt:       400,
 	FreezeHook:      1300,
+	DrainHook:       4000,
+	DrainHookEnd:    1000,
 	Stop:            2000,
 }
 

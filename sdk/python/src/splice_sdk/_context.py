@@ -211,6 +211,7 @@ class Context:
 
     def mark_dirty(self, key: int) -> None:
         """Record that the part `key` was changed, added or removed."""
+        self._state.mark_dirty_count += 1
         if not self._state.is_active:
             self._state.record_operation()
         if self._state.dirty_parts is not None:

@@ -9,7 +9,7 @@ from ._awaiting import resolve_result, wait_until_idle
 from ._blockers import BlockerMonitor
 from ._clients import ClientEvents
 from ._context import Context
-from ._frames import HEADER, Event, Timeouts
+from ._frames import HEADER, PROTECTED_MOVE, Event, Timeouts
 from ._handover import ReplicaSource, Source, Target
 from ._hooks import MoveHooks
 from ._service import Service
@@ -73,6 +73,7 @@ class Dispatcher:
                 return self._handle_activate(json.loads(payload))
             case Event.PREPARE:
                 self._state.is_move_forced = frame_id == 1
+                self._state.is_move_protected = frame_id == PROTECTED_MOVE
                 self._copying_source = self._source
                 self._source.schedule_step(event)
             case Event.DRAIN | Event.QUIESCE | Event.FREEZE:

@@ -12,6 +12,7 @@ ANSWERS_REQUESTS_FLAG = 2
 GETS_PINGS_FLAG = 4
 ANSWERS_PINGS_FLAG = 8
 CHECKPOINTS_FLAG = 16
+PROTECTED_MOVE = 2
 HEADER = Struct("<IBQ")  # Payload length, type and id.
 
 
@@ -34,6 +35,10 @@ class Timeouts(NamedTuple):
     interrupt_s: float = 0.4
     # How long after its start the freeze hook of an aborted move stalls clients.
     freeze_hook_s: float = 1.3
+    # After this time in its drain hook, a protected move is refused.
+    drain_hook_s: float = 4.0
+    # The time that this hook then has to end, before the replica is dropped.
+    drain_hook_end_s: float = 1.0
     # How long a terminated or finished service waits for its work.
     stop_s: float = 2.0
 

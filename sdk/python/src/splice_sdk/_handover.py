@@ -1,6 +1,7 @@
 """Answers the steps of a handover, on the source and on the target."""
 
 import asyncio
+import contextlib
 import inspect
 import time
 from collections import OrderedDict, deque
@@ -125,6 +126,7 @@ class Source:
                 self._resume_service()
 
     def _resume_service(self) -> None:
+        self._state.is_checkpoint_pending = False
         self._scheduler.resume_queues()
         self._activate_service()
 
@@ -156,7 +158,10 @@ class Source:
     async def _drain_service(self) -> None:
         state = self._state
         self._blockers.check_movable()
-        await self._hooks.call_drain_hook()
+        if state.is_move_protected:
+            await self._call_protected_drain_hook()
+        else:
+            await self._hooks.call_drain_hook()
         self._raise_if_aborted()
         self._blockers.check_movable()
         forced_deadline = time.monotonic() + state.timeouts.blocking_age_s
@@ -166,6 +171,37 @@ class Source:
             await asyncio.sleep(POLL_INTERVAL_S)
         await wait_for_current_holds(state)
         self._blockers.check_movable()
+
+    async def _call_protected_drain_hook(self) -> None:
+        """A hook that has changed nothing can be cancelled, because it leaves nothing half done."""
+        self._hooks.check_drain_keeps_replica()
+        await self._hooks.wait_for_earlier_hooks()
+        initial_state = None
+
+        async def is_state_unchanged() -> bool:
+            return initial_state is not None and initial_state == await self._read_state()
+
+        if inspect.iscoroutinefunction(self._service.handle_drain):
+            # The next checkpoint would withhold them anyway. Now only the hook changes the state.
+            self._scheduler.withhold_events()
+            await wait_until_idle(self._state)
+            initial_state = await self._read_state()
+            self._raise_if_aborted()
+        try:
+            await self._hooks.call_protected_drain_hook(is_state_unchanged)
+        finally:
+            self._scheduler.admit_events()
+            if not self._state.is_checkpoint_pending and asyncio.current_task() is self._task:
+                self._scheduler.resume_queues()
+
+    async def _read_state(self) -> tuple[bytes, int] | None:
+        """Return a value that differs after any change of the state, or None if that is unknown."""
+        # The hook could run during an asynchronous snapshot.
+        if not inspect.iscoroutinefunction(self._service.snapshot):
+            with contextlib.suppress(Exception):
+                snapshot = await self._serialize_state(self._service.snapshot)
+                return bytes(encode_payload(snapshot)), self._state.mark_dirty_count
+        return None
 
     async def _mark_all_parts_dirty(self) -> None:
         dirty_parts = self._start_tracking()
@@ -257,6 +293,7 @@ class ReplicaSource(Source):
         await super()._mark_all_parts_dirty()
 
     async def _finish_work(self) -> None:
+        self._state.is_checkpoint_pending = True
         self._hooks.check_checkpoint_possible()
         await wait_until_idle(self._state)
 

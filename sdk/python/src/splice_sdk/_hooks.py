@@ -1,12 +1,17 @@
-"""Runs `handle_drain`, `handle_freeze` and `handle_abort` one at a time, and each to its end."""
+"""Runs `handle_drain`, `handle_freeze` and `handle_abort` one at a time."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from time import monotonic
 
 from ._awaiting import SERVICE_ERRORS, get_awaitable, raise_if_cancelled, resolve_result
 from ._service import Service
-from ._state import Hold, InstanceState, logger
+from ._state import Hold, InstanceState, MoveRefusedError, logger
+
+
+class HookTimeoutError(Exception):
+    """The hook is still running. Unlike `TimeoutError`, it never comes from the hook itself."""
 
 
 class MoveHooks:
@@ -21,15 +26,38 @@ class MoveHooks:
         # While `handle_freeze` runs: until when an abort keeps the clients waiting for it.
         self._freeze_deadline: float | None = None
         self._has_called_freeze = False
+        self._has_drain_cost_replica = False
 
     async def call_drain_hook(self) -> None:
-        await self._wait_for_earlier_hooks()
+        await self.wait_for_earlier_hooks()
         await self._call_hook("handle_drain", self._service.handle_drain)
+
+    async def call_protected_drain_hook(self, can_cancel: Callable[[], Awaitable[bool]]) -> None:
+        """Refuse the move before a checkpoint that waits for `handle_drain` drops the replica."""
+        timeouts, hook = self._state.timeouts, self._service.handle_drain
+        with contextlib.suppress(HookTimeoutError):
+            return await self._call_hook("handle_drain", hook, timeout_s=timeouts.drain_hook_s)
+        if task := self._hook_task:
+            if await can_cancel():
+                task.cancel()
+            await asyncio.wait([task], timeout=timeouts.drain_hook_end_s)
+            self._has_drain_cost_replica = not task.done()
+        raise self._build_drain_refusal()
+
+    def check_drain_keeps_replica(self) -> None:
+        if self._has_drain_cost_replica:
+            raise self._build_drain_refusal()
+
+    def _build_drain_refusal(self) -> MoveRefusedError:
+        return MoveRefusedError(
+            f"handle_drain has blocked the replica for {self._state.timeouts.drain_hook_s:g} s; "
+            "wait in is_drained instead, or force the move"
+        )
 
     async def call_freeze_hook(self) -> None:
         """Call `handle_freeze`, unless this move has done so."""
         if not self._has_called_freeze:
-            await self._wait_for_earlier_hooks()
+            await self.wait_for_earlier_hooks()
             self._has_called_freeze = True
             deadline = monotonic() + self._state.timeouts.freeze_hook_s
             await self._call_hook("handle_freeze", self._service.handle_freeze, deadline)
@@ -53,12 +81,16 @@ class MoveHooks:
         if self._abort_task and self._freeze_deadline:
             raise TimeoutError("handle_freeze has outlasted the freeze timeout")
 
-    async def _wait_for_earlier_hooks(self) -> None:
+    async def wait_for_earlier_hooks(self) -> None:
         while task := self._abort_task or self._hook_task:
             await asyncio.wait([task])
 
     async def _call_hook(
-        self, name: str, hook: Callable[[], object], freeze_deadline: float | None = None
+        self,
+        name: str,
+        hook: Callable[[], object],
+        freeze_deadline: float | None = None,
+        timeout_s: float | None = None,
     ) -> None:
         if (awaitable := get_awaitable(hook())) is None:
             return
@@ -68,7 +100,9 @@ class MoveHooks:
         self._freeze_deadline = freeze_deadline
         hold = Hold(self._state, name).acquire()
         task = self._hook_task = asyncio.Task(self._run_hook(awaitable, hold))
-        await asyncio.wait([task])  # Unlike `await task`, this passes no cancellation on.
+        await asyncio.wait([task], timeout=timeout_s)  # Passes no cancellation on.
+        if not task.done():
+            raise HookTimeoutError
         task.result()
 
     async def _run_hook(self, awaitable: Awaitable[object], hold: Hold) -> None:

@@ -53,6 +53,10 @@ class InstanceState:
         # Commands and `mark_dirty` calls while inactive. Each is evidence of a state change.
         self.inactive_operation_count = 0
         self.is_move_forced = False
+        # Whether the move must be refused if it would cost the service its replica.
+        self.is_move_protected = False
+        self.is_checkpoint_pending = False
+        self.mark_dirty_count = 0
         # Set during the synchronous call of a client's or timer's handler.
         self.is_in_handler = False
         # The sidecar sets them in `Version`.
