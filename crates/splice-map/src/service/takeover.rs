@@ -61,9 +61,9 @@ pub(crate) struct Recovery {
     pub spare_target_id: Option<InstanceId>,
     #[serde(with = "As::<Since5>")]
     pub withheld_start: Option<Box<WithheldStart>>,
-    /// The host of the holder that was fenced last.
+    /// The host of the current or last holder, whose record goes at its exit.
     #[serde(with = "As::<Since5>")]
-    pub fenced_host: Option<String>,
+    pub holder_host: Option<String>,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -226,9 +226,6 @@ impl ServiceRecord {
         for move_id in self.list_queued_moves(|it| is_rescue(it) && cluster.is_version_4()) {
             self.finish_move(move_id, MoveOutcome::Failed, Some(reason.to_owned()), cluster);
         }
-        if let Some(holder) = self.get_holder().filter(|_| cluster.is_version_5()) {
-            self.recovery.fenced_host = Some(holder.host.clone());
-        }
         self.end_generation();
         if self.recovery.has_unknown_instances {
             self.holder_epoch = self.last_epoch;
@@ -339,7 +336,7 @@ impl ServiceRecord {
     }
 
     pub(super) fn advance_takeover(&mut self, cluster: &mut Cluster) {
-        self.settle_withheld_start();
+        self.settle_withheld_start(cluster);
         if !self.recovery.is_holder_missing() || self.get_probe().is_none_or(|it| it.pid.is_some())
         {
             self.stop_probe();

@@ -65,11 +65,10 @@ impl ServiceRecord {
     /// Iterates over the hosts that a withheld start tries first. They have run the service, so
     /// their agents may have kept its program.
     pub fn iter_former_hosts(&self) -> impl Iterator<Item = &str> {
-        let Recovery { withheld_start, fenced_host, start_failure_hosts, .. } = &self.recovery;
-        let last_host = match self.get_holder() {
-            Some(holder) => self.get_terminating_move().map(|_| &holder.host),
-            None => fenced_host.as_ref(),
-        };
+        let Recovery { withheld_start, holder_host, start_failure_hosts, .. } = &self.recovery;
+        // A host that shuts down cannot take the target of its own holder.
+        let can_stay = self.route.holder.is_none() || self.get_terminating_move().is_some();
+        let last_host = holder_host.as_ref().filter(|_| can_stay);
         let hosts = last_host.into_iter().chain(self.previous_holder.as_ref().map(|it| &it.host));
         let is_untried = move |host: &&String| {
             withheld_start.as_ref().is_some_and(|it| !it.hosts.contains(host))
@@ -118,8 +117,13 @@ impl ServiceRecord {
         Some(self.describe_failed_program(host))
     }
 
-    /// Ends the search once the service has a holder that stays.
-    pub(in crate::service) fn settle_withheld_start(&mut self) {
+    /// Records the holder's host, and ends the search once the service has a holder that stays.
+    pub(in crate::service) fn settle_withheld_start(&mut self, cluster: &Cluster) {
+        if let Some(holder) = self.get_holder().filter(|_| cluster.is_version_5())
+            && self.recovery.holder_host.as_ref() != Some(&holder.host)
+        {
+            self.recovery.holder_host = Some(holder.host.clone());
+        }
         if self.route.holder.is_some() && self.get_deadline_move().is_none() {
             self.recovery.withheld_start = None;
         }
