@@ -128,6 +128,13 @@ pub enum InstanceReport {
     /// Its moves carry its running program, so only a takeover can deploy another. It needs
     /// `InstanceView::accepts_termination_deadline`.
     MovesAsImage,
+    /// As a replica it can change its address, and as a holder it follows that change. It needs
+    /// `InstanceView::accepts_termination_deadline`.
+    SupportsReplicaReaddress,
+    /// The replica also listens on `InstanceView::next_address` of `epoch`.
+    ReplicaAddressBound { epoch: Epoch },
+    /// After `InstanceView::next_address` of `epoch`, it uses only the address that control lists for it.
+    ReplicaAddressSettled { epoch: Epoch },
 }
 
 /// What an aborted attempt has cost, and what it says about further ones.

@@ -15,12 +15,13 @@ use super::{
     adoption::UNKNOWN_PID,
     forced_takeover::ForcedTakeover,
     refusals::{MoveBlocker, TargetRefusal},
+    replica::ReplicaAddress,
 };
 use crate::{Since2, Since3, Since4, Since5, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstanceRecord {
-    /// The placement that it was started for. A readdress does not change it.
+    /// The placement that it was started for. Only a replica's readdress changes its address.
     #[serde(with = "As::<Stored>")]
     pub first_placement: Placement,
     pub host: String,
@@ -67,6 +68,8 @@ pub(crate) struct InstanceRecord {
     /// Set by its `MovesAsImage` report.
     #[serde(with = "As::<Since5>")]
     pub moves_as_image: bool,
+    #[serde(with = "As::<Since5>")]
+    pub(super) replica_address: ReplicaAddress,
 }
 
 /// Where a new instance runs.
@@ -86,7 +89,8 @@ impl InstanceRecord {
         let find_address = |epoch| self.addresses.iter().find(|assigned| assigned.epoch == epoch);
         // An agent would remove an address whose epoch changes, so a promotion leaves that as it is.
         let is_promotion = self.promotion_epoch == Some(epoch);
-        find_address(epoch).or(find_address(self.first_placement.epoch).filter(|_| is_promotion))
+        let first_epoch = self.replica_address.current_epoch.unwrap_or(self.first_placement.epoch);
+        find_address(epoch).or(find_address(first_epoch).filter(|_| is_promotion))
     }
 
     /// Returns whether it occupies an address at which it will never serve again.
@@ -150,6 +154,7 @@ impl ServiceRecord {
             target_refusal: None,
             takeover: None,
             moves_as_image: false,
+            replica_address: ReplicaAddress::default(),
         }
     }
 

@@ -432,6 +432,9 @@ impl ServiceRecord {
         if status.attempt_count > 0 && outcome != MoveOutcome::Completed {
             self.recovery.start_failure_hosts.clear();
         }
+        if outcome == MoveOutcome::Completed {
+            self.start_replica_readdress(&status, cluster);
+        }
         let is_service_fault = status.is_service_fault && reason.is_none();
         let reason = reason.or(status.reason);
         cluster.archive_move(Move { outcome: Some(outcome), reason, is_service_fault, ..status });

@@ -107,6 +107,17 @@ impl ServiceRecord {
                     instance.moves_as_image = true;
                 }
             }
+            InstanceReport::SupportsReplicaReaddress => {
+                if let Some(instance) = self.get_instance_mut(instance_id) {
+                    instance.replica_address.is_supported = true;
+                }
+            }
+            InstanceReport::ReplicaAddressBound { epoch } => {
+                self.commit_replica_address(instance_id, epoch);
+            }
+            InstanceReport::ReplicaAddressSettled { epoch } => {
+                self.settle_replica_address(instance_id, epoch);
+            }
             InstanceReport::MoveProtection { can_checkpoint } => {
                 if let Some(instance) = self.get_instance_mut(instance_id) {
                     instance.can_checkpoint_in_move = Some(can_checkpoint);
@@ -155,6 +166,16 @@ impl ServiceRecord {
             instance.get_address(epoch).is_some_and(|found| found.state == AddressState::Adding)
         };
         match report {
+            AgentReport::AddressAdded { instance_id, epoch }
+                if is_adding(epoch) && instance.is_changing_address(epoch) =>
+            {
+                self.set_address_state(instance_id, epoch, AddressState::Assigned);
+            }
+            AgentReport::AddressFailed { instance_id, epoch, .. }
+                if is_adding(epoch) && instance.is_changing_address(epoch) =>
+            {
+                self.settle_replica_address(instance_id, epoch);
+            }
             AgentReport::AddressAdded { instance_id, epoch } if is_adding(epoch) => {
                 // A restore drops a readdress that was not yet granted.
                 let state = self

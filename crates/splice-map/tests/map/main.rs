@@ -29,6 +29,7 @@ mod random_faults;
 mod random_restores;
 mod recovery;
 mod registration;
+mod replica_addresses;
 mod replicas;
 mod restarts;
 mod restore;

@@ -7,7 +7,7 @@ use splice_proto::id::{InstanceId, MoveId};
 use crate::fleet::*;
 
 /// Creates the protected service `s0` on `h0`, with its replica on `h1`. All hosts share `pool`.
-fn create_fleet(host_count: usize, pool: &str) -> Fleet {
+pub fn create_fleet(host_count: usize, pool: &str) -> Fleet {
     let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
     for index in 0..host_count {
         fleet.register_host(&format!("h{index}"), pool).unwrap();
@@ -23,7 +23,7 @@ fn create_fleet(host_count: usize, pool: &str) -> Fleet {
 }
 
 /// Lets the instances for which `is_running` holds take one step, with the current SDK's reports.
-fn run_step(fleet: &mut Fleet, is_running: impl Fn(&str, &AgentInstance) -> bool) {
+pub fn run_step(fleet: &mut Fleet, is_running: impl Fn(&str, &AgentInstance) -> bool) {
     fleet.tick();
     for (host, instance) in fleet.list_instances() {
         if !fleet.silent_nodes.contains(&host) && is_running(&host, &instance) {
@@ -61,7 +61,7 @@ fn get_next_replica_id(fleet: &Fleet) -> Option<InstanceId> {
     view.next_replica.map(|replica| replica.instance_id)
 }
 
-const LARGE_POOL: &str = "10.0.0.0/16:7000";
+pub const LARGE_POOL: &str = "10.0.0.0/16:7000";
 
 #[test]
 fn large_state_keeps_its_replica() {

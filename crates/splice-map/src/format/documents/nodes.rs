@@ -147,6 +147,13 @@ define_layouts! {
             remaining_ms: u64,
         },
         MovesAsImage,
+        SupportsReplicaReaddress,
+        ReplicaAddressBound {
+            epoch: Epoch,
+        },
+        ReplicaAddressSettled {
+            epoch: Epoch,
+        },
     }
 
     struct AgentHeartbeat {

@@ -2,6 +2,7 @@
 //!
 //! Dropping and promoting both take `Replication::replica`, so the log chooses one of them once.
 
+mod address;
 mod failover;
 mod lifecycle;
 mod query;
@@ -14,6 +15,7 @@ use splice_proto::{
     route::Placement,
 };
 
+pub(super) use self::address::ReplicaAddress;
 use self::query::ReplicaQuery;
 use super::{InstanceRecord, ServiceRecord};
 use crate::{Since4, Stored, state::Cluster};
