@@ -46,3 +46,26 @@ reports `MovesAsImage`, and control keeps its build. The comparison remains for 
 
 In 0.4.0 each instance started its server before it joined. An image's target must not, so it starts one only if it is activated without
 an image. A standby learns its role only when it joins, so it waits too. Such a start does not block the event loop, and clients wait for it.
+
+## Measurements
+
+Redis on one machine, release build, through a gateway on plain TCP, with one client that sends every millisecond. Other builds kept the
+32 cores at a load of 100 to 170, so these are upper bounds. The pause is the source's own figure.
+
+| Redis | load about 110 | load about 170 |
+|---|---|---|
+| 1 connection, 4 MB | 3.9 to 7.1 ms, 9 moves | 8 to 30 ms, 9 moves |
+| 2,002 connections, 300 MB | 22 to 41 ms, 8 moves | 35 to 112 ms, 9 moves |
+
+The goal of 15 ms at 2,000 connections is not shown yet, and nobody has measured an idle machine.
+
+A download ran at 289 to 318 MiB/s with the namespace's buffers capped at 512 KiB, 289 to 337 with 4 MiB, and 288 to 325 without
+namespaces, in three alternating runs. So the cap stayed: each slow client's buffers are part of the pause.
+
+## Two bugs that only repetition showed
+
+- **Output grew with each move.** The relay took all of a stalled client's queued output, so the server found empty buffers and filled them
+  again. The target now writes it back through the server's socket. This was found by reading.
+- **An empty request was reset,** 17 times in 41,000 connections and 109 moves. Timers move with their keys, but relays get new keys, so a stale
+  timer could queue a relay's handshake check twice. After the first check both ends had finished, and the second found no peer address.
+  The check is now idempotent. Requests with content hid it: 2 in 19,000.

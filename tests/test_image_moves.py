@@ -144,6 +144,27 @@ def test_clients_that_come_and_go_during_moves_are_all_served(cluster: Cluster) 
             )
 
 
+def test_output_for_a_stalled_client_does_not_grow_with_each_move(cluster: Cluster) -> None:
+    address = create_server(cluster, "stalled")
+    with EvaluatingClient(address) as client, EvaluatingClient(address) as stalled:
+        client.execute("sent = []")
+        source = "while True: sent.append(client.send(bytes(10_000)))"
+        stalled.socket.sendall(f"exec({source!r})\n".encode())
+
+        def wait_for_stall() -> int:
+            totals = [-1, client.evaluate("sum(sent)")]
+            while totals[-1] != totals[-2] or not totals[-1]:
+                totals.append(client.evaluate("time.sleep(0.3) or sum(sent)"))
+            return totals[-1]
+
+        for _ in range(2):
+            move_service(cluster, "stalled")
+        sent_bytes = wait_for_stall()
+        for _ in range(10):
+            move_service(cluster, "stalled")
+        assert wait_for_stall() - sent_bytes < 2_000_000
+
+
 def test_connection_that_is_not_accepted_yet_moves(cluster: Cluster) -> None:
     startup = """
 gate, accept = threading.Semaphore(1), socket.socket.accept

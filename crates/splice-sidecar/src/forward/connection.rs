@@ -58,15 +58,15 @@ impl Connection {
         }
     }
 
-    /// Returns its addresses once the handshake is complete.
-    pub fn read_key(&self) -> Option<ConnectionKey> {
-        let socket = self.socket.as_ref()?;
-        let (program, relay) = (socket.peer_addr().ok()?, socket.local_addr().ok()?);
-        Some(ConnectionKey::new(program.as_socket()?, relay.as_socket()?))
-    }
-
-    pub fn mark_open(&mut self, key: ConnectionKey) {
-        self.state = ConnectionState::Open(key);
+    /// Opens a connecting one, and fails if its handshake is not complete. An open one may already
+    /// have ended in both directions, after which the kernel has no addresses for it.
+    pub fn confirm_handshake(&mut self) -> io::Result<()> {
+        if let (ConnectionState::Connecting, Some(socket)) = (self.state, &self.socket) {
+            let addresses = socket.peer_addr()?.as_socket().zip(socket.local_addr()?.as_socket());
+            let (program, relay) = addresses.ok_or(ErrorKind::NotConnected)?;
+            self.state = ConnectionState::Open(ConnectionKey::new(program, relay));
+        }
+        Ok(())
     }
 
     /// Resets the socket, and continues in `state` with the bytes that a pause has read from it.
@@ -103,4 +103,18 @@ impl Connection {
 pub(super) fn configure_socket(socket: &Socket) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     socket.set_linger(Some(Duration::ZERO))
+}
+
+#[test]
+fn handshake_stays_confirmed_after_both_ends_have_finished() {
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut connection = Connection::default();
+    connection.attach_socket(TcpStream::connect(listener.local_addr().unwrap()).unwrap().into());
+    connection.confirm_handshake().unwrap();
+    connection.socket().unwrap().shutdown(Shutdown::Write).unwrap();
+    drop(listener.accept().unwrap());
+    assert_eq!(connection.read(&mut [0]).unwrap(), 0);
+    connection.confirm_handshake().unwrap();
 }

@@ -190,7 +190,7 @@ impl Relay {
 
     /// Records that the connection reached the child's listener.
     pub fn start_transfer(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
-        self.connection.mark_open(self.connection.read_key().ok_or(ErrorKind::ConnectionReset)?);
+        self.connection.confirm_handshake()?;
         self.transfer_bytes(context, buffer)
     }
 
@@ -352,11 +352,8 @@ impl Relay {
 
     /// Returns the key of an open connection. One that is still connecting starts anew later.
     pub fn settle_handshake(&mut self) -> Option<ConnectionKey> {
-        if self.connection.state() == ConnectionState::Connecting {
-            match self.connection.read_key() {
-                Some(key) => self.connection.mark_open(key),
-                None => self.connection.detach_socket(ConnectionState::Unconnected, &[]),
-            }
+        if self.connection.confirm_handshake().is_err() {
+            self.connection.detach_socket(ConnectionState::Unconnected, &[]);
         }
         let ConnectionState::Open(key) = self.connection.state() else { return None };
         Some(key)
