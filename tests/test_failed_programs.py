@@ -11,7 +11,12 @@ import pytest
 
 from build_clients import SERVICE_COUNT, SERVICE_SOURCE, Rooms
 from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
-from forwarded_server import run_unprivileged_cluster
+from forwarded_server import (
+    EvaluatingClient,
+    build_evaluating_command,
+    create_tcp_service,
+    run_unprivileged_cluster,
+)
 
 NAMES = [f"room-{index}" for index in range(SERVICE_COUNT)]
 OPTIONS = ["--control-nodes=1", "--set=control.scheduler.min_healthy_ms=600000"]
@@ -188,3 +193,19 @@ def test_unusable_program_directory_is_refused(cluster: Cluster, tmp_path: Path)
         variable = f"--env=SPLICE_PROGRAM_DIRECTORY={directory}"
         arguments = ["service", "create", "ledger", listen, variable, "--", *LEDGER_COMMAND]
         assert expected in cluster.run_command(*arguments, check=False).stderr
+
+
+def test_policy_moves_an_image_whose_program_file_has_changed(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    script = tmp_path / "server.py"
+    script.write_text("first")
+    # The server ignores this argument, but the agent counts it as a program file.
+    address = create_tcp_service(cluster, "server", [*build_evaluating_command(), str(script)])
+    with EvaluatingClient(address) as client:
+        assert client.evaluate("1") == 1
+        holder = cluster.get_holder("server")
+        script.write_text("second")
+        cluster.run_command("reshuffle", "policy", "--interval=0.5")
+        wait_until(lambda: cluster.get_holder("server")["pid"] != holder["pid"], "the move")
+        assert client.evaluate("2") == 2
