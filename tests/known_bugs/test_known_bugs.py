@@ -1,4 +1,4 @@
-"""Shows each known issue of the README. A script exits with 0 once its bug is fixed."""
+"""Shows each known issue of the README, and limits of the guarantees. A fixed one exits with 0."""
 
 import os
 import re
@@ -13,6 +13,8 @@ from cluster import REPOSITORY_ROOT, SPLICE_BINARY
 
 DIRECTORY = Path(__file__).parent
 BUGS = tomllib.loads((DIRECTORY / "symptoms.toml").read_text())
+LIMITS = tomllib.loads((DIRECTORY / "limits.toml").read_text())
+SCRIPTS = BUGS | LIMITS
 FIRST_PORT, PORTS_PER_SCRIPT = 12_000, 300
 # The script stops its cluster on SIGINT.
 TIMEOUT_COMMAND = ["timeout", "--signal=INT", "--kill-after=20", "600"]
@@ -44,13 +46,24 @@ def run_script(script: Path, arguments: list[str], symptom: str, base_port: int)
     assert result.returncode == 0, result.stdout
 
 
+def run_listed_script(name: str) -> None:
+    entry, base_port = SCRIPTS[name], FIRST_PORT + PORTS_PER_SCRIPT * list(SCRIPTS).index(name)
+    script = DIRECTORY / f"scripts/{name}.py"
+    run_script(script, entry.get("arguments", []), entry["symptom"], base_port)
+
+
 @pytest.mark.known_bug
-@pytest.mark.xfail(raises=KnownBugError, reason="a known issue of the README")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="a known issue of the README")
 @pytest.mark.parametrize("name", BUGS)
 def test_known_bug_is_fixed(name: str) -> None:
-    bug, base_port = BUGS[name], FIRST_PORT + PORTS_PER_SCRIPT * list(BUGS).index(name)
-    script = DIRECTORY / f"scripts/{name}.py"
-    run_script(script, bug.get("arguments", []), bug["symptom"], base_port)
+    run_listed_script(name)
+
+
+@pytest.mark.known_bug
+@pytest.mark.parametrize("name", LIMITS)
+def test_limit_is_as_documented(name: str) -> None:
+    with pytest.raises(KnownBugError):
+        run_listed_script(name)
 
 
 @pytest.mark.parametrize(
@@ -68,3 +81,8 @@ def test_readme_lists_each_known_bug_once() -> None:
     readme = (REPOSITORY_ROOT / "README.md").read_text()
     items = readme.partition("## Known issues")[2].partition("\n## ")[0].split("\n- ")[1:]
     assert [re.findall(r"scripts/(\w+)\.py", item) for item in items] == [[name] for name in BUGS]
+
+
+def test_guarantees_state_each_limit_once() -> None:
+    page = (REPOSITORY_ROOT / "docs/guarantees.md").read_text()
+    assert sorted(re.findall(r"known_bugs/scripts/(\w+)\.py", page)) == sorted(LIMITS)
