@@ -151,7 +151,10 @@ def test_issued_and_reloaded_keys_are_recorded(tmp_path: Path) -> None:
         client.verify_request()
 
 
-def test_revocation_covers_an_unused_key_from_a_fast_clock(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_revoker_fast", [False, True])
+def test_revocation_covers_an_unused_key_from_a_fast_clock(
+    tmp_path: Path, is_revoker_fast: bool
+) -> None:
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
     if not library:
         pytest.skip("libfaketime is not installed")
@@ -168,7 +171,8 @@ def test_revocation_covers_an_unused_key_from_a_fast_clock(tmp_path: Path) -> No
         control.kill()
         run_with_fast_clock(*issue)
         cluster.restart_node(control)
-        cluster.run_command("key", "revoke", "viewer/bob", "--timeout=60")
+        revoke = run_with_fast_clock if is_revoker_fast else cluster.run_command
+        revoke("key", "revoke", "viewer/bob", "--timeout=60")
         assert "is revoked" in run_splice(*use, check=False).stderr
         run_with_fast_clock(*issue)
         run_splice(*use)
