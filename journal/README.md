@@ -27,6 +27,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Namespaces for an unmodified server, without root](child-namespaces.md)
 - [A process image through the existing handover, and the baseline for images](image-handover.md)
 - [The working directory of a process image](image-working-directory.md)
+- [The files that a process image writes outside its working directory](image-host-files.md)
+- [Moving a process image to a patched host](image-patched-hosts.md)
 
 ## Gateways
 

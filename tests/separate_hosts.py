@@ -7,9 +7,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import Cluster, run_dev_cluster, wait_until
-from forwarded_server import NOBODY_ID
+import pytest
 
+from cluster import Cluster, run_dev_cluster, wait_until
+from forwarded_server import NOBODY_ID, EvaluatingClient, build_evaluating_command
+
+STARTUP = "import fcntl, mmap, tempfile; from pathlib import Path"
 # Arguments: the host's directory, the mount point of its disk, and the agent's command.
 MOUNT_SCRIPT = 'mount --bind "$1/tmp" /tmp && mount --bind "$1/disk" "$2" && shift 2 && exec "$@"'
 
@@ -39,8 +42,32 @@ class SeparateHosts:
         holder_host = self.cluster.get_holder(service_name)["host"]
         return sorted((it.name for it in self.cluster.agents), key=lambda it: it != holder_host)
 
+    def create_service(self, name: str, command: list[str]) -> tuple[str, int]:
+        """Create a service whose `--working-directory` is on the disk of its host."""
+        port = self.cluster.allocate_port()
+        options = f"--listen=tcp://0.0.0.0:{port}", f"--working-directory={self.disk_path / name}"
+        self.cluster.run_command("service", "create", name, *options, "--", *command)
+        return self.cluster.gateways[0].public_ip, port
 
-@contextlib.contextmanager
+    def connect_to_new_server(self, name: str, *options: str) -> EvaluatingClient:
+        command = build_evaluating_command(*options, startup=STARTUP)
+        return EvaluatingClient(self.create_service(name, command))
+
+    def move_service(self, name: str) -> None:
+        source, target = self.list_host_names(name)
+        assert not self.cluster.run_json("move", name).get("is_state_lost")
+        assert self.list_host_names(name) == [target, source]
+
+    def attempt_refused_move(self, name: str) -> str:
+        """Return the cause."""
+        holder = self.cluster.get_holder(name)
+        result = self.cluster.run_command("move", name, check=False)
+        assert result.returncode != 0
+        assert self.cluster.get_holder(name)["pid"] == holder["pid"]
+        return result.stdout + result.stderr
+
+
+@pytest.fixture(scope="module", name="hosts")
 def run_separate_hosts() -> Iterator[SeparateHosts]:
     """Run the agents with Landlock, as `nobody`, or as the current user unless that is root."""
     if os.geteuid() == 0:
@@ -70,6 +97,16 @@ def run_separate_hosts() -> Iterator[SeparateHosts]:
             cluster.restart_node(agent)
             wait_until(agent.is_ready, f"the readiness of {agent.name}")
         yield hosts
+
+
+@pytest.fixture(name="name")
+def allocate_service_name(hosts: SeparateHosts) -> Iterator[str]:
+    """The name of the test's service, and of its directory on the disk of each host."""
+    service_name = f"files-{hosts.cluster.allocate_port()}"
+    for agent in hosts.cluster.agents:
+        create_public_directory(hosts.translate_path(agent.name, hosts.disk_path / service_name))
+    yield service_name
+    hosts.cluster.run_command("service", "delete", service_name, check=False)
 
 
 def create_public_directory(path: Path) -> None:

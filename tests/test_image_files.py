@@ -1,7 +1,6 @@
 """What a move of a process image does with files outside the working directory."""
 
 import socket
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -14,10 +13,14 @@ from forwarded_server import (
     build_evaluating_command,
     create_tcp_service,
 )
-from separate_hosts import SeparateHosts, create_public_directory, run_separate_hosts
+from separate_hosts import (
+    SeparateHosts,
+    allocate_service_name,  # noqa: F401
+    create_public_directory,
+    run_separate_hosts,  # noqa: F401
+)
 from sidecar_commands import wrap_in_sidecar
 
-STARTUP = "import fcntl, mmap, shutil, tempfile; from pathlib import Path"
 COUNTING_SERVER = """
 import java.io.*;
 import java.net.*;
@@ -32,50 +35,6 @@ class Server {
     }
 }
 """
-
-
-@pytest.fixture(scope="module")
-def hosts() -> Iterator[SeparateHosts]:
-    with run_separate_hosts() as running_hosts:
-        yield running_hosts
-
-
-@pytest.fixture
-def name(hosts: SeparateHosts) -> Iterator[str]:
-    """The name of the test's service, and of its directory on the disk of each host."""
-    service_name = f"files-{hosts.cluster.allocate_port()}"
-    for agent in hosts.cluster.agents:
-        create_public_directory(hosts.translate_path(agent.name, hosts.disk_path / service_name))
-    yield service_name
-    hosts.cluster.run_command("service", "delete", service_name, check=False)
-
-
-def create_service(hosts: SeparateHosts, name: str, command: list[str]) -> tuple[str, int]:
-    """Create a service whose `--working-directory` is on the disk of its host."""
-    port = hosts.cluster.allocate_port()
-    options = f"--listen=tcp://0.0.0.0:{port}", f"--working-directory={hosts.disk_path / name}"
-    hosts.cluster.run_command("service", "create", name, *options, "--", *command)
-    return hosts.cluster.gateways[0].public_ip, port
-
-
-def connect_to_new_server(hosts: SeparateHosts, name: str, *options: str) -> EvaluatingClient:
-    command = build_evaluating_command(*options, startup=STARTUP)
-    return EvaluatingClient(create_service(hosts, name, command))
-
-
-def move_service(hosts: SeparateHosts, name: str) -> None:
-    source, target = hosts.list_host_names(name)
-    assert not hosts.cluster.run_json("move", name).get("is_state_lost")
-    assert hosts.list_host_names(name) == [target, source]
-
-
-def attempt_refused_move(hosts: SeparateHosts, name: str) -> str:
-    """Return the cause."""
-    holder = hosts.cluster.get_holder(name)
-    result = hosts.cluster.run_command("move", name, check=False)
-    assert result.returncode != 0
-    assert hosts.cluster.get_holder(name)["pid"] == holder["pid"]
-    return result.stdout + result.stderr
 
 
 def wait_for_refusal(hosts: SeparateHosts, name: str, expected: str | None) -> None:
@@ -119,14 +78,14 @@ def test_closed_write_refuses_with_its_path(
     hosts: SeparateHosts, name: str, statements: str, cause: str
 ) -> None:
     write_on_all_hosts(hosts, hosts.disk_path / name / "old", "first")
-    with connect_to_new_server(hosts, name) as client:
+    with hosts.connect_to_new_server(name) as client:
         assert client.execute(statements) is None
-        assert cause.format(hosts.disk_path / name) in attempt_refused_move(hosts, name)
+        assert cause.format(hosts.disk_path / name) in hosts.attempt_refused_move(name)
         assert client.evaluate("6 * 7") == 42
 
 
 def test_calls_without_a_lasting_effect_do_not_refuse(hosts: SeparateHosts, name: str) -> None:
-    with connect_to_new_server(hosts, name) as client:
+    with hosts.connect_to_new_server(name) as client:
         assert client.execute("open('/etc/passwd', 'a')") == "PermissionError"
         assert client.execute("os.mkdir('/usr')") == "FileExistsError"
         assert client.execute("os.unlink('absent')") == "FileNotFoundError"
@@ -139,13 +98,13 @@ def test_calls_without_a_lasting_effect_do_not_refuse(hosts: SeparateHosts, name
         wait_for_refusal(hosts, name, f"has written {hosts.disk_path / name}/new")
         assert client.execute("os.unlink('new')") is None
         wait_for_refusal(hosts, name, None)
-        move_service(hosts, name)
+        hosts.move_service(name)
         assert client.execute("Path('later').touch()") is None
-        assert "/later" in attempt_refused_move(hosts, name)
+        assert "/later" in hosts.attempt_refused_move(name)
 
 
 def test_temporary_files_move_and_leave_the_source(hosts: SeparateHosts, name: str) -> None:
-    with connect_to_new_server(hosts, name) as client:
+    with hosts.connect_to_new_server(name) as client:
         source, target = hosts.list_host_names(name)
         directory = Path(f"/tmp/{name}")
         setup = f"""
@@ -160,7 +119,7 @@ view = mmap.mmap(file.fileno(), 5); os.chdir(directory)
         assert client.evaluate("Path('foreign').read_text()") == "of another program"
         for count, (old_host, new_host) in enumerate([(source, target), (target, source)], 1):
             client.execute(f"view[0] = ord('{count}'); file.write(b'+')")
-            move_service(hosts, name)
+            hosts.move_service(name)
             assert client.evaluate("Path('link').read_text(), os.getcwd(), file.tell()") == (
                 "saved",
                 str(directory),
@@ -176,11 +135,11 @@ view = mmap.mmap(file.fileno(), 5); os.chdir(directory)
 
 
 def test_temporary_file_never_replaces_one_of_the_target(hosts: SeparateHosts, name: str) -> None:
-    with connect_to_new_server(hosts, name) as client:
+    with hosts.connect_to_new_server(name) as client:
         (source, target), path = hosts.list_host_names(name), f"/tmp/{name}"
         client.execute(f"for suffix in '', '-a', '-z': Path('{path}' + suffix).write_text('own')")
         hosts.translate_path(target, path).write_text("foreign")
-        assert f"the target host has another {path}" in attempt_refused_move(hosts, name)
+        assert f"the target host has another {path}" in hosts.attempt_refused_move(name)
         assert hosts.translate_path(target, path).read_text() == "foreign"
         assert hosts.translate_path(source, path).read_text() == "own"
         target_directory = hosts.translate_path(target, "/tmp")
@@ -189,9 +148,9 @@ def test_temporary_file_never_replaces_one_of_the_target(hosts: SeparateHosts, n
 
 def test_existing_file_in_a_temporary_directory_refuses(hosts: SeparateHosts, name: str) -> None:
     write_on_all_hosts(hosts, Path(f"/tmp/{name}"), "first")
-    with connect_to_new_server(hosts, name) as client:
+    with hosts.connect_to_new_server(name) as client:
         assert client.execute(f"Path('/tmp/{name}').write_text('other')") is None
-        assert f"has written /tmp/{name}" in attempt_refused_move(hosts, name)
+        assert f"has written /tmp/{name}" in hosts.attempt_refused_move(name)
 
 
 def test_temporary_file_stays_if_the_hosts_share_its_directory(tmp_path: Path) -> None:
@@ -207,43 +166,43 @@ def test_temporary_file_stays_if_the_hosts_share_its_directory(tmp_path: Path) -
 
 def test_shared_path_may_be_written_but_not_locked(hosts: SeparateHosts, name: str) -> None:
     path = hosts.shared_path / name
-    with connect_to_new_server(hosts, name, f"--shared-path={hosts.shared_path}") as client:
+    with hosts.connect_to_new_server(name, f"--shared-path={hosts.shared_path}") as client:
         client.execute(f"file = open('{path}', 'w+b', 0); file.write(b'first')")
         client.execute("view = mmap.mmap(file.fileno(), 5)")
-        move_service(hosts, name)
+        hosts.move_service(name)
         client.execute("view[0] = ord('F'); file.write(b' second')")
         assert path.read_text() == "First second"
         client.execute("fcntl.flock(file, fcntl.LOCK_EX)")
-        assert f"a lock on the shared file {path}" in attempt_refused_move(hosts, name)
+        assert f"a lock on the shared file {path}" in hosts.attempt_refused_move(name)
 
 
 def test_falsely_shared_path_refuses(hosts: SeparateHosts, name: str) -> None:
-    with connect_to_new_server(hosts, name, "--shared-path=.") as client:
+    with hosts.connect_to_new_server(name, "--shared-path=.") as client:
         client.execute("file = open('data', 'w')")
-        assert f"cannot open {hosts.disk_path / name}/data" in attempt_refused_move(hosts, name)
+        assert f"cannot open {hosts.disk_path / name}/data" in hosts.attempt_refused_move(name)
 
 
 def test_disposable_log_continues_on_the_target(hosts: SeparateHosts, name: str) -> None:
-    with connect_to_new_server(hosts, name, "--disposable-path=logs") as client:
+    with hosts.connect_to_new_server(name, "--disposable-path=logs") as client:
         host_names = hosts.list_host_names(name)
         client.execute("os.mkdir('logs'); log = open('logs/log', 'ab', 0); log.write(b'first')")
-        move_service(hosts, name)
+        hosts.move_service(name)
         client.execute("log.write(b'second'); cache = open('logs/cache', 'w+')")
         paths = [hosts.translate_path(it, hosts.disk_path / name / "logs/log") for it in host_names]
         assert [path.read_text() for path in paths] == ["first", "second"]
-        assert "/logs/cache open for reading and writing" in attempt_refused_move(hosts, name)
+        assert "/logs/cache open for reading and writing" in hosts.attempt_refused_move(name)
 
 
 def test_redis_refuses_once_it_has_saved_to_its_host(hosts: SeparateHosts, name: str) -> None:
     server = ["redis-server", "--port", "{port}", "--logfile", "redis.log"]
     command = wrap_in_sidecar(server, "--forward=127.0.0.1:0", "--disposable-path=redis.log")
-    ip, port = create_service(hosts, name, command)
+    ip, port = hosts.create_service(name, command)
     with redis.Redis(ip, port, single_connection_client=True, socket_timeout=TIMEOUT_S) as client:
         client.set("key", "value")
-        move_service(hosts, name)
+        hosts.move_service(name)
         client.save()
         wait_for_refusal(hosts, name, f"has written {hosts.disk_path / name}/dump.rdb")
-        assert "dump.rdb" in attempt_refused_move(hosts, name)
+        assert "dump.rdb" in hosts.attempt_refused_move(name)
         assert client.get("key") == b"value"
 
 
@@ -254,7 +213,7 @@ def test_jvm_moves_with_its_counters(hosts: SeparateHosts, name: str, has_other_
     for path in hosts.directory.glob("*/tmp/hsperfdata_*/*"):
         path.unlink()
     command = wrap_in_sidecar(["java", str(source_file)], "--forward=127.0.0.1:0")
-    with socket.create_connection(create_service(hosts, name, command), TIMEOUT_S) as client:
+    with socket.create_connection(hosts.create_service(name, command), TIMEOUT_S) as client:
         source, target = hosts.list_host_names(name)
         (source_path,) = hosts.translate_path(source, "/tmp").glob("hsperfdata_*/2")
         target_path = hosts.directory / target / source_path.relative_to(hosts.directory / source)
@@ -262,7 +221,7 @@ def test_jvm_moves_with_its_counters(hosts: SeparateHosts, name: str, has_other_
             create_public_directory(target_path.parent)
             target_path.write_bytes(b"other")
         for count in range(1, 4):
-            move_service(hosts, name)
+            hosts.move_service(name)
             client.sendall(b"?")
             assert client.recv(1) == bytes([count])
         assert target_path.read_bytes().startswith(

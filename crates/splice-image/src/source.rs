@@ -14,7 +14,8 @@ pub const MAX_RECORD_BYTES: usize = 260 << 10;
 
 /// Captures a program as records for an [`ImageTarget`](crate::ImageTarget).
 ///
-/// 1. [`start`](Self::start) begins the first round, which copies the running program.
+/// 1. [`start`](Self::start) begins the first round, which asks how the target's host differs.
+///    The later ones copy the running program.
 /// 2. After each [`SourceEvent::RoundEnded`], wait until the target has applied the round. Then
 ///    call [`start_round`](Self::start_round) or [`freeze`](Self::freeze).
 /// 3. After [`SourceEvent::Frozen`], call [`release`](Self::release) once the target has staged.
@@ -50,6 +51,7 @@ pub struct RoundSummary {
 
 #[allow(dead_code, reason = "the engine for unsupported hosts reads no command")]
 pub(crate) enum SourceCommand {
+    Reply(Vec<u8>),
     StartRound,
     Freeze(Vec<RelayedSocket>),
     Thaw,
@@ -71,6 +73,13 @@ impl ImageSource {
 
     pub fn poll_event(&self) -> Option<SourceEvent> {
         self.events.try_recv().ok()
+    }
+
+    /// Takes a [`TargetEvent::Reply`](crate::TargetEvent::Reply). An empty one has no effect.
+    pub fn push_reply(&self, reply: Vec<u8>) {
+        if !reply.is_empty() {
+            self.send_command(SourceCommand::Reply(reply));
+        }
     }
 
     /// Copies what has changed since the previous round, while the program runs.

@@ -25,6 +25,8 @@ pub enum TargetEvent {
     /// namespace with `clock_offsets`, and the ambient capability `CAP_CHECKPOINT_RESTORE`.
     /// It may execute any file, which never runs.
     Spawn { pid: i32, clock_offsets: ClockOffsets, channel: OwnedFd },
+    /// Pass it to [`ImageSource::push_reply`](crate::ImageSource::push_reply) before the next round.
+    Reply(Vec<u8>),
     /// The relay's nonblocking ends of new connections. Do not use them before `Staged`.
     Connected(Vec<(ConnectionKey, OwnedFd)>),
     /// These connections have ended on the source. Close their sockets.

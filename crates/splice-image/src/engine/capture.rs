@@ -13,20 +13,20 @@ use super::descriptors::detached::UnheldConnections;
 use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
 use super::descriptors::table::{Snapshot, Table};
 use super::files::{DirectorySource, FileCatalog};
-use super::host::HostIdentity;
+use super::host::{HostDifferences, HostIdentity};
 use super::parallel::run_both;
 use super::process_state::capture_states;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordWriter};
 use super::refusals::{RefusalList, convert_error};
 use super::stop::{StoppedTree, Stopper};
-use super::survey::{add_observed_refusals, check_process};
+use super::survey::{add_observed_refusals, check_process, list_processes};
 use super::threads::interrupted::InterruptedCalls;
 use super::tracer::Tracer;
 use super::tracked::TrackedTree;
 use crate::events::EventSender;
 use crate::source::SourceCommand;
-use crate::{Cause, ClockOffsets, ImageError, SourceEvent};
+use crate::{Cause, ClockOffsets, ImageError, RoundSummary, SourceEvent};
 
 /// A round stops the program to update the skeleton's processes and descriptors, unless it has
 /// done so within this time.
@@ -108,19 +108,18 @@ impl Capture<'_> {
         })?;
         self.send_header()?;
         let mut convergence = Convergence::default();
+        let (byte_count, duration) = (self.writer.take_byte_count(), Duration::ZERO);
+        self.events.send(SourceEvent::RoundEnded(RoundSummary {
+            byte_count,
+            duration,
+            should_freeze: false,
+        }));
         let sockets = loop {
-            let start = Instant::now();
-            self.files
-                .send_directories(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
-            if self.last_stop.is_none_or(|time| time.elapsed() > MIN_STOP_INTERVAL) {
-                self.retry_refusals(Self::update_skeleton)?;
-            }
-            self.tracked.send_memory(self.files, self.writer, None)?;
-            let summary =
-                convergence.summarize_round(self.writer.take_byte_count(), start.elapsed());
-            self.events.send(SourceEvent::RoundEnded(summary));
             match commands.recv() {
-                Ok(SourceCommand::StartRound) => {}
+                Ok(SourceCommand::Reply(reply)) => self.apply_reply(&reply)?,
+                Ok(SourceCommand::StartRound) => {
+                    self.events.send(SourceEvent::RoundEnded(self.copy_round(&mut convergence)?));
+                }
                 Ok(SourceCommand::Freeze(sockets)) => break sockets,
                 Ok(SourceCommand::Release) => bail!("the release precedes the freeze"),
                 Ok(SourceCommand::Thaw) | Err(_) => return Ok(None),
@@ -164,8 +163,28 @@ impl Capture<'_> {
             self.files.set_directory(DirectorySource::open(&launch.root, path)?);
         }
         self.files.send_directories(std::iter::empty())?;
-        // Hashing the executable takes long, so it precedes the first stop.
-        self.files.add_executable(&launch.root).map(drop)
+        self.files.add_host_files(&list_processes(self.program));
+        self.writer.send(&Record::CompareHosts)
+    }
+
+    fn apply_reply(&mut self, reply: &[u8]) -> Result<()> {
+        let differences: HostDifferences = postcard::from_bytes(reply)?;
+        self.files.set_differences(differences, &list_processes(self.program));
+        Ok(())
+    }
+
+    fn copy_round(&mut self, convergence: &mut Convergence) -> Result<RoundSummary> {
+        let start = Instant::now();
+        self.files
+            .send_directories(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
+        if self.last_stop.is_none() {
+            self.files.add_large_files(&list_processes(self.program));
+        }
+        if self.last_stop.is_none_or(|time| time.elapsed() > MIN_STOP_INTERVAL) {
+            self.retry_refusals(Self::update_skeleton)?;
+        }
+        self.tracked.send_memory(self.files, self.writer, None)?;
+        Ok(convergence.summarize_round(self.writer.take_byte_count(), start.elapsed()))
     }
 
     fn stop_program(&mut self, should_measure_sleeps: bool) -> Result<StoppedTree> {

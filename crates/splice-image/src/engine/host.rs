@@ -1,12 +1,12 @@
 //! What a host must provide to capture an image, and to continue another host's.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::batch::Tracee;
 use super::memory::mappings::read_vdso;
@@ -29,13 +29,23 @@ const INSTRUCTION_FLAG_PREFIXES: &[&str] = &[
 #[derive(Serialize, Deserialize)]
 pub struct HostIdentity {
     pub cpu_features: BTreeSet<String>,
-    vdso_hash: u128,
+    #[serde(with = "serde_bytes")]
+    pub vdso: Vec<u8>,
     is_root_user: bool,
+}
+
+/// The target's reply to the first round, which lists the mapped files.
+#[derive(Default, Serialize, Deserialize)]
+pub struct HostDifferences {
+    /// The files of which the target has another version.
+    pub differing_paths: Vec<OsString>,
+    /// The files that the target cannot open.
+    pub missing_paths: Vec<OsString>,
 }
 
 impl HostIdentity {
     pub fn read(root: &Tracee, cpu_features: BTreeSet<String>, is_root_user: bool) -> Result<Self> {
-        Ok(Self { cpu_features, vdso_hash: xxh3_128(&read_vdso(root)?.1), is_root_user })
+        Ok(Self { cpu_features, vdso: read_vdso(root)?.1, is_root_user })
     }
 
     pub fn check_target(&self, target: &Self) -> Result<()> {
@@ -45,9 +55,6 @@ impl HostIdentity {
             self.cpu_features.difference(&target.cpu_features).map(String::as_str).collect();
         if !missing.is_empty() {
             refuse(format!("lacks the CPU features {}", missing.join(", ")));
-        }
-        if self.vdso_hash != target.vdso_hash {
-            refuse("has a kernel with another vDSO".into());
         }
         if self.is_root_user != target.is_root_user {
             let negation = if target.is_root_user { "runs" } else { "does not run" };

@@ -15,7 +15,7 @@ use super::clocks::ClockSample;
 use super::descriptors::locks::FileLock;
 use super::descriptors::table::TableUpdate;
 use super::descriptors::tcp_queues::ConnectionState;
-use super::files::{FileId, FileReference, TemporaryRecord};
+use super::files::{FileAttributes, FileId, FileReference, TemporaryRecord};
 use super::host::HostIdentity;
 use super::memory::layout::LayoutUpdate;
 use super::memory::ranges::Range;
@@ -41,7 +41,7 @@ pub enum Record {
     },
     /// Defines the next [`FileId`].
     File(FileReference),
-    /// The payload is the content of shared memory at `offset`.
+    /// The payload is the content of an unnamed file at `offset`.
     FileContent {
         id: FileId,
         offset: u64,
@@ -66,6 +66,12 @@ pub enum Record {
     /// A change of the working directory.
     Directory(splice_mirror::MirrorRecord),
     Temporary(TemporaryRecord),
+    FileAttributes {
+        id: FileId,
+        attributes: FileAttributes,
+    },
+    /// Asks for the target's [`HostDifferences`](super::host::HostDifferences).
+    CompareHosts,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
 use super::files::{DirectoryTarget, FileResolver, TemporaryTarget};
 use super::host::{HostIdentity, list_cpu_features};
 use super::memory::pages::write_pages;
+use super::memory::vdso::VdsoRedirection;
 use super::process_state::ProcessState;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
@@ -101,6 +102,7 @@ struct Restorer {
     descriptors: DescriptorRestorer,
     clocks: ClockOffsets,
     xsave_length: usize,
+    vdso: Option<VdsoRedirection>,
 }
 
 impl Restorer {
@@ -136,7 +138,8 @@ impl Restorer {
         ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);
         let mut skeleton = Skeleton::create(root.clone())?;
         let tracee = &skeleton.get_mut(root_pid)?.tracee;
-        host.check_target(&HostIdentity::read(tracee, list_cpu_features(), launch.is_root_user)?)?;
+        let own_host = HostIdentity::read(tracee, list_cpu_features(), launch.is_root_user)?;
+        host.check_target(&own_host)?;
         let directory = program.options.working_directory.as_ref();
         Ok(Self {
             directory: directory.map(|path| DirectoryTarget::open(&root, path)).transpose()?,
@@ -145,6 +148,7 @@ impl Restorer {
             descriptors: DescriptorRestorer::default(),
             clocks: ClockOffsets::read(&root)?,
             xsave_length: get_extended_state(root.host_pid)?.len(),
+            vdso: VdsoRedirection::plan(&host.vdso, &own_host.vdso)?,
             files: FileResolver::new(root)?,
         })
     }
@@ -175,6 +179,7 @@ impl Restorer {
                         &process.tracee,
                         &process.transfer,
                         &self.files,
+                        self.vdso.as_ref(),
                         &update,
                     )?;
                 }
@@ -199,6 +204,14 @@ impl Restorer {
                     directory.apply_record(record)?
                 }
                 Record::Temporary(record) => self.files.temporary.apply_record(record)?,
+                Record::FileAttributes { id, attributes } => {
+                    self.files.set_attributes(id, attributes)?
+                }
+                Record::CompareHosts => {
+                    input
+                        .events
+                        .send(TargetEvent::Reply(postcard::to_vec(&self.files.differences)?));
+                }
                 Record::Final(state) => return self.stage_image(state, input.events),
             }
         }
@@ -206,6 +219,7 @@ impl Restorer {
 
     fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
         let start = Instant::now();
+        self.files.apply_attributes()?;
         let paths = self.files.temporary.publish_files(state.temporary_paths)?;
         self.program.get_launch()?.write_log.add_created_paths(paths.into_iter());
         let queues = self.descriptors.restore_connections(&self.skeleton, state.connections)?;

@@ -118,7 +118,7 @@ pub fn check_process(process: &Process, status: &Fields, refusals: &RefusalList)
     Ok(())
 }
 
-fn list_processes(program: &ProgramState) -> Vec<Process> {
+pub fn list_processes(program: &ProgramState) -> Vec<Process> {
     let mut pids = list_children(program.options.init_pid);
     pids.extend(
         program

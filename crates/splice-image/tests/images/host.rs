@@ -242,6 +242,7 @@ impl Host {
                         *self = next;
                         return Ok(());
                     }
+                    TargetEvent::Reply(reply) => source.as_ref().unwrap().push_reply(reply),
                     TargetEvent::Failed(error) => {
                         source.as_ref().expect("the target failed after the release").thaw();
                         target_error = Some(error);
@@ -298,7 +299,9 @@ impl Host {
             TargetEvent::Staged { program, queues } => {
                 (self.program, self.new_queues) = (Some(program), queues)
             }
-            TargetEvent::Activated | TargetEvent::Failed(_) => unreachable!(),
+            TargetEvent::Activated | TargetEvent::Failed(_) | TargetEvent::Reply(_) => {
+                unreachable!()
+            }
         }
     }
 

@@ -82,6 +82,7 @@ impl MoveSource {
             }
             Step::Waiting(_) => {
                 self.step = Step::Copying;
+                self.engine.push_reply(context.take_target_reply());
                 self.engine.start_round();
             }
             _ => {}

@@ -136,6 +136,7 @@ impl MoveTarget {
                 TargetEvent::Staged { program, queues } => {
                     self.staged_image = Some((program, queues))
                 }
+                TargetEvent::Reply(reply) => context.reply_to_source(&reply),
                 TargetEvent::Activated => {}
                 TargetEvent::Failed(error) => return Err(convert_error(error)),
             }

@@ -7,10 +7,10 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use rustix::fs::{OFlags, major, minor};
+use rustix::fs::{OFlags, SealFlags, major, minor};
 
 use crate::Cause;
-use crate::engine::files::{PathClass, WriteLog, check_path_exists};
+use crate::engine::files::{MAX_CONTENT_BYTES, PathClass, WriteLog, check_path_exists, is_deleted};
 use crate::engine::process::{Fields, Process};
 use crate::engine::program::Launch;
 
@@ -88,6 +88,9 @@ pub fn classify_descriptor(
             "an inotify watch".into()
         }
         b"anon_inode:inotify" => return Ok(Kind::Inotify),
+        link if link.starts_with(b"/memfd:") && has_seals(&process.get_path(&name)) => {
+            format!("{}, which allows sealing", path.display())
+        }
         [b'/', ..] => {
             match check_file(&path, metadata, &read_information()?, write_log.classify_path(&path))?
             {
@@ -106,6 +109,12 @@ pub fn classify_descriptor(
     bail!(Cause::Descriptor(description))
 }
 
+/// Returns whether the memfd at `link` has seals or may get them.
+fn has_seals(link: &str) -> bool {
+    let seals = std::fs::File::open(link).map(rustix::fs::fcntl_get_seals);
+    matches!(seals, Ok(Ok(seals)) if seals != SealFlags::SEAL)
+}
+
 fn get_flags(information: &Fields) -> Result<OFlags> {
     Ok(OFlags::from_bits_retain(information.parse_radix("flags", 8)? as u32))
 }
@@ -118,9 +127,15 @@ fn check_file(
     class: PathClass,
 ) -> Result<Option<String>> {
     let (flags, name) = (get_flags(information)?, path.display());
+    // A file without any name travels as content, wherever it was.
+    let is_unnamed = is_deleted(path) && metadata.is_file() && metadata.nlink() == 0;
+    let class = if is_unnamed { PathClass::Temporary } else { class };
     Ok(Some(match () {
         _ if is_memory_device(metadata.mode(), metadata.rdev()) => return Ok(None),
-        _ if let Err(description) = check_path_exists(path) => description,
+        _ if is_unnamed && metadata.len() > MAX_CONTENT_BYTES => {
+            format!("{name}, which exceeds {MAX_CONTENT_BYTES} bytes")
+        }
+        _ if !is_unnamed && let Err(description) = check_path_exists(path) => description,
         _ if metadata.file_type().is_fifo() => format!("the named pipe {name}"),
         _ if !metadata.is_file() && !metadata.is_dir() => format!("the special file {name}"),
         _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && class == PathClass::Host => {

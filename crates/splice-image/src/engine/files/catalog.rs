@@ -12,11 +12,13 @@ use rustix::fs::OFlags;
 use super::hashes::{FileVersion, get_version};
 use super::shared_memory::SharedMemoryCopier;
 use super::{
-    DirectorySource, FileId, FileReference, PathClass, TemporarySource, WriteLog, check_path_exists,
+    DirectorySource, FileId, FileReference, MAX_CONTENT_BYTES, PathClass, TemporarySource,
+    WriteLog, is_deleted,
 };
 use crate::Cause;
 use crate::engine::batch::Tracee;
-use crate::engine::memory::mappings::{MapsEntry, parse_mappings};
+use crate::engine::host::HostDifferences;
+use crate::engine::memory::mappings::{MappingKind, MapsEntry, parse_mappings};
 use crate::engine::process::Process;
 use crate::engine::program::ProgramState;
 use crate::engine::records::{Record, RecordWriter};
@@ -30,6 +32,10 @@ enum FileKey {
     Mapped(PathBuf, Vec<u8>, u64),
     Open(PathBuf, FileVersion),
     Local(PathBuf),
+    /// The path from `/proc` and the inode of a file that travels as content.
+    Unnamed(PathBuf, u64),
+    /// The host's pid, the address of offset 0, and the inode of a deleted file's private mapping.
+    PrivateMapping(i32, u64, u64),
     /// The mirror's id of a file in the working directory.
     Moved(u64),
     /// The index of a temporary directory, and its mirror's id of a file.
@@ -47,6 +53,8 @@ pub struct FileCatalog<'a> {
     pub temporary: Mutex<TemporarySource>,
     /// The files that the program may have written through a mapping during this move.
     mapped_inodes: Mutex<HashSet<u64>>,
+    /// The mapped files that the target lacks, or has in another version.
+    differing_paths: Mutex<HashSet<PathBuf>>,
 }
 
 impl<'a> FileCatalog<'a> {
@@ -61,6 +69,7 @@ impl<'a> FileCatalog<'a> {
             directory: Mutex::default(),
             temporary: Mutex::new(TemporarySource::new(write_log.clone())),
             mapped_inodes: Mutex::default(),
+            differing_paths: Mutex::default(),
         })
     }
 
@@ -96,7 +105,52 @@ impl<'a> FileCatalog<'a> {
         id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
     }
 
+    /// Lets the target compare the host's files that `processes` map with its own.
+    pub fn add_host_files(&self, processes: &[Process]) {
+        for process in processes {
+            let text = process.read_file("maps").unwrap_or_default();
+            for entry in parse_mappings(&text).unwrap_or_default() {
+                let is_file = entry.classify().is_ok_and(|kind| kind == MappingKind::File);
+                if is_file && !is_deleted(entry.path) && entry.check_read_only().is_ok() {
+                    // The rounds repeat this, and report its errors.
+                    let _ = self.add_mapped_file(process, &entry);
+                }
+            }
+        }
+    }
+
+    /// Copies the executables and open files that travel as content, of `processes`, which would prolong a stop.
+    pub fn add_large_files(&self, processes: &[Process]) {
+        for process in processes {
+            // The stop repeats these, and reports their errors.
+            let _ = self.add_executable(process);
+            for fd in process.list_ids("fd").unwrap_or_default() {
+                let (name, differing_paths) = (format!("fd/{fd}"), &self.differing_paths);
+                let link = process.get_path(&name);
+                if let Ok(path) = process.read_link(&name)
+                    && (is_deleted(&path) || differing_paths.lock().contains(&path))
+                    && std::fs::metadata(&link).is_ok_and(|metadata| metadata.is_file())
+                {
+                    let _ = self.add_open_file(&path, &link, OFlags::RDONLY);
+                }
+            }
+        }
+    }
+
+    /// Makes the files that differ travel as content. A missing executable still refuses: the
+    /// target would also lack the files that the program opens later.
+    pub fn set_differences(&self, differences: HostDifferences, processes: &[Process]) {
+        let executables: Vec<_> = processes.iter().flat_map(|it| it.read_link("exe")).collect();
+        let missing = differences.missing_paths.into_iter().map(PathBuf::from);
+        let differing = differences.differing_paths.into_iter().map(PathBuf::from);
+        *self.differing_paths.lock() =
+            differing.chain(missing.filter(|path| !executables.contains(path))).collect();
+    }
+
     pub fn add_mapped_file(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        if is_deleted(entry.path) {
+            return self.add_private_mapping(process, entry);
+        }
         if let Some(id) = self.add_moved_file(entry.path, entry.inode)? {
             return Ok(id);
         }
@@ -110,7 +164,7 @@ impl<'a> FileCatalog<'a> {
             }
             _ => entry.check_read_only()?,
         }
-        self.add_file(build_mapping_key(entry), || {
+        let open_file = || {
             let path = entry.path.display();
             let file = process.open_path(entry.path, OFlags::RDONLY | OFlags::NONBLOCK);
             let file = file.map_err(|error| {
@@ -123,26 +177,73 @@ impl<'a> FileCatalog<'a> {
                     "{path}, which is not a regular file or has been replaced"
                 )));
             }
-            self.build_identical_reference(entry.path, &file)
-        })
+            Ok(file)
+        };
+        if self.differing_paths.lock().contains(entry.path) {
+            return self.add_content(entry.path, open_file()?, false);
+        }
+        let key = FileKey::Mapped(entry.path.into(), entry.device.into(), entry.inode);
+        self.add_file(key, || self.build_identical_reference(entry.path, &open_file()?))
+    }
+
+    /// Only the executable of the deleted files can be opened without a capability of the host.
+    fn add_private_mapping(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        if process.read_link("exe").is_ok_and(|path| path == entry.path)
+            && let Ok(file) = File::open(process.get_path("exe"))
+            && file.metadata()?.ino() == entry.inode
+        {
+            return self.add_content(entry.path, file, false);
+        }
+        let base = entry.range.0.wrapping_sub(entry.offset);
+        let key = FileKey::PrivateMapping(process.host_pid, base, entry.inode);
+        let id = self.add_file(key, || Ok(FileReference::Unnamed { name: entry.path.into() }))?;
+        self.shared_memory.lock().content.send_private_mapping(id, process, entry, self.writer)?;
+        Ok(id)
+    }
+
+    fn add_unnamed_file(&self, path: &Path, inode: u64) -> Result<FileId> {
+        let reference = || Ok(FileReference::Unnamed { name: path.into() });
+        self.add_file(FileKey::Unnamed(path.into(), inode), reference)
+    }
+
+    fn add_content(&self, path: &Path, file: File, is_writable: bool) -> Result<FileId> {
+        let metadata = file.metadata()?;
+        if metadata.len() > MAX_CONTENT_BYTES {
+            bail!(Cause::Mapping(format!(
+                "{}, which the target lacks and which exceeds {MAX_CONTENT_BYTES} bytes",
+                path.display()
+            )));
+        }
+        let id = self.add_unnamed_file(path, metadata.ino())?;
+        let content = &mut self.shared_memory.lock().content;
+        content.add_file(id, file, self.writer)?;
+        if is_writable {
+            content.mark_writable(id, self.writer)?;
+        }
+        Ok(id)
     }
 
     /// The next [`Self::send_shared_memory`] reads the content through this mapping.
     pub fn add_shared_memory(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
-        let reference = || Ok(FileReference::SharedMemory { name: entry.path.into() });
-        let id = self.add_file(build_mapping_key(entry), reference)?;
+        let id = self.add_unnamed_file(entry.path, entry.inode)?;
         self.shared_memory.lock().add_mapping(id, process.pid, entry);
         Ok(id)
     }
 
     pub fn add_executable(&self, process: &Process) -> Result<FileId> {
         let path = process.read_link("exe")?;
-        check_path_exists(&path).map_err(Cause::Mapping)?;
         self.add_open_file(&path, &process.get_path("exe"), OFlags::RDONLY)
     }
 
     /// `link` is the file's link in `/proc`, which opens it whatever `path` names now.
     pub fn add_open_file(&self, path: &Path, link: &str, flags: OFlags) -> Result<FileId> {
+        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+        if is_deleted(path) || !is_writable && self.differing_paths.lock().contains(path) {
+            let refuse = |error| {
+                Cause::Descriptor(format!("{}, which cannot be read: {error}", path.display()))
+            };
+            return self.add_content(path, File::open(link).map_err(refuse)?, is_writable);
+        }
         let metadata = std::fs::metadata(link)?;
         if let Some(id) = self.add_moved_file(path, metadata.ino())? {
             return Ok(id);
@@ -154,7 +255,7 @@ impl<'a> FileCatalog<'a> {
         }
         match self.write_log.classify_path(path) {
             PathClass::Shared => return self.add_shared_file(path, &File::open(link)?),
-            PathClass::Disposable if flags.intersects(OFlags::WRONLY | OFlags::RDWR) => {
+            PathClass::Disposable if is_writable => {
                 let reference =
                     FileReference::Disposable { path: path.into(), mode: metadata.mode() };
                 return self.add_file(FileKey::Disposable(path.into()), || Ok(reference));
@@ -215,8 +316,4 @@ impl<'a> FileCatalog<'a> {
         ids.insert(key, id);
         Ok(id)
     }
-}
-
-fn build_mapping_key(entry: &MapsEntry) -> FileKey {
-    FileKey::Mapped(entry.path.into(), entry.device.into(), entry.inode)
 }

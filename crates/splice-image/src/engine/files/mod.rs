@@ -4,6 +4,7 @@
 //! target's [`FileResolver`] turns that into an equal file, or refuses.
 
 mod catalog;
+mod content;
 mod directory;
 mod hashes;
 mod paths;
@@ -20,6 +21,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use self::catalog::FileCatalog;
+pub use self::content::{FileAttributes, MAX_CONTENT_BYTES};
 pub use self::directory::{DirectorySource, DirectoryTarget};
 pub use self::hashes::HashCache;
 pub use self::paths::PathClass;
@@ -38,8 +40,9 @@ pub enum FileReference {
     Identical { path: OsString, hash: u128 },
     /// The target's own object at the same path: a directory, a device, or a file of the kernel.
     Local { path: OsString },
-    /// Memory that mappings share and that no path names. Its content follows in other records.
-    SharedMemory { name: OsString },
+    /// A file that no path names on the target, or anonymous shared memory. Its content follows in
+    /// other records.
+    Unnamed { name: OsString },
     /// A copy in the temporary directory with the index `directory_index`.
     Temporary { path: OsString, directory_index: usize },
     /// The target's own file at the same path, which it creates with `mode` if it has none.

@@ -9,18 +9,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, Timespec, Timestamps, memfd_create};
 
-use super::{DELETED_SUFFIX, FileId, FileReference, HashCache, RootDirectory, TemporaryTarget};
+use super::{
+    DELETED_SUFFIX, FileAttributes, FileId, FileReference, HashCache, RootDirectory,
+    TemporaryTarget,
+};
 use crate::Cause;
 use crate::engine::descriptors::reopen_descriptor;
+use crate::engine::host::HostDifferences;
 use crate::engine::process::Process;
 
 const MAX_MEMFD_NAME_BYTES: usize = 249;
 
 enum ResolvedFile {
     Path(PathBuf),
-    SharedMemory(File),
+    /// Its mode and time are set last, because a mode can forbid opening it.
+    Unnamed(File, Option<FileAttributes>),
     /// The refusal waits until the file is used: a process that comes and goes may have held it.
     Unavailable(Cause),
 }
@@ -30,11 +35,17 @@ pub struct FileResolver {
     root: Arc<Process>,
     files: Vec<ResolvedFile>,
     pub temporary: TemporaryTarget,
+    pub differences: HostDifferences,
 }
 
 impl FileResolver {
     pub fn new(root: Arc<Process>) -> Result<Self> {
-        Ok(Self { temporary: TemporaryTarget::open(&root)?, root, files: Vec::new() })
+        Ok(Self {
+            temporary: TemporaryTarget::open(&root)?,
+            root,
+            files: Vec::new(),
+            differences: HostDifferences::default(),
+        })
     }
 
     pub fn add_file(&mut self, reference: FileReference, hashes: &HashCache) -> Result<()> {
@@ -54,8 +65,8 @@ impl FileResolver {
                 let _ = File::options().write(true).create_new(true).mode(mode).open(own_path);
                 ResolvedFile::Path(path.into())
             }
-            FileReference::SharedMemory { name } => {
-                ResolvedFile::SharedMemory(create_memfd(&name)?)
+            FileReference::Unnamed { name } => {
+                ResolvedFile::Unnamed(self.create_unnamed_file(&name)?, None)
             }
         };
         self.files.push(file);
@@ -63,10 +74,34 @@ impl FileResolver {
     }
 
     pub fn write_content(&self, id: FileId, offset: u64, content: &[u8]) -> Result<()> {
-        let ResolvedFile::SharedMemory(file) = self.get_file(id)? else {
+        let ResolvedFile::Unnamed(file, _) = self.get_file(id)? else {
             bail!("{id:?} takes no content")
         };
         Ok(file.write_all_at(content, offset)?)
+    }
+
+    pub fn set_attributes(&mut self, id: FileId, attributes: FileAttributes) -> Result<()> {
+        let Some(ResolvedFile::Unnamed(file, pending)) = self.files.get_mut(id.0 as usize) else {
+            bail!("{id:?} takes no attributes")
+        };
+        *pending = Some(attributes);
+        Ok(file.set_len(attributes.length)?)
+    }
+
+    /// Call this after the last content and the last `open_file`.
+    pub fn apply_attributes(&self) -> Result<()> {
+        for file in &self.files {
+            if let ResolvedFile::Unnamed(file, Some(attributes)) = file {
+                let (tv_sec, tv_nsec) = attributes.modification_time;
+                let time = Timespec { tv_sec, tv_nsec };
+                rustix::fs::futimens(
+                    file,
+                    &Timestamps { last_access: time, last_modification: time },
+                )?;
+                rustix::fs::fchmod(file, Mode::from_raw_mode(attributes.mode))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn open_for_mapping(&self, id: FileId, is_writable: bool) -> Result<OwnedFd> {
@@ -76,7 +111,7 @@ impl FileResolver {
     pub fn open_file(&self, id: FileId, flags: OFlags) -> Result<OwnedFd> {
         match self.get_file(id)? {
             ResolvedFile::Path(path) => Ok(self.open_path(path, flags)?.into()),
-            ResolvedFile::SharedMemory(file) => reopen_descriptor(file, flags),
+            ResolvedFile::Unnamed(file, _) => reopen_descriptor(file, flags - OFlags::TMPFILE),
             ResolvedFile::Unavailable(cause) => bail!(cause.clone()),
         }
     }
@@ -91,19 +126,46 @@ impl FileResolver {
         self.root.open_path(path, flags).map_err(describe)
     }
 
-    fn find_identical_file(&self, path: PathBuf, hash: u128, hashes: &HashCache) -> ResolvedFile {
+    fn find_identical_file(
+        &mut self,
+        path: PathBuf,
+        hash: u128,
+        hashes: &HashCache,
+    ) -> ResolvedFile {
         let is_identical = |file: &File| {
             file.metadata().is_ok_and(|metadata| metadata.is_file())
                 && hashes.hash_file(file).is_ok_and(|actual| actual == hash)
         };
         match self.open_path(&path, OFlags::RDONLY | OFlags::NONBLOCK) {
             Ok(file) if is_identical(&file) => ResolvedFile::Path(path),
-            Ok(_) => ResolvedFile::Unavailable(Cause::IncompatibleTarget(format!(
-                "has another version of {}",
-                path.display()
-            ))),
-            Err(cause) => ResolvedFile::Unavailable(cause),
+            Ok(_) => {
+                let cause = format!("has another version of {}", path.display());
+                self.differences.differing_paths.push(path.into());
+                ResolvedFile::Unavailable(Cause::IncompatibleTarget(cause))
+            }
+            Err(cause) => {
+                self.differences.missing_paths.push(path.into());
+                ResolvedFile::Unavailable(cause)
+            }
         }
+    }
+
+    /// `/proc` names a file of `O_TMPFILE` `#INODE`. The program may link it into its directory later.
+    fn create_unnamed_file(&self, name: &OsString) -> Result<File> {
+        let path = Path::new(name);
+        let is_linkable = path.file_name().is_some_and(|it| it.as_bytes().starts_with(b"#"));
+        let Some(directory) = path.parent().filter(|_| is_linkable) else {
+            return create_memfd(name);
+        };
+        let root = RootDirectory::open(&self.root)?;
+        // A temporary directory that the program has created is still being staged.
+        let directory = directory.ancestors().find(|it| root.find_metadata(it).is_some());
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        let own_path = root.translate_path(directory.unwrap_or(path));
+        let file = rustix::fs::open(own_path, flags, Mode::RUSR | Mode::WUSR).map_err(|error| {
+            Cause::IncompatibleTarget(format!("cannot create {}: {error}", path.display()))
+        })?;
+        Ok(file.into())
     }
 }
 

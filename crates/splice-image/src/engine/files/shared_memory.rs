@@ -9,6 +9,7 @@ use anyhow::Result;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::FileId;
+use super::content::ContentCopier;
 use crate::engine::batch::Tracee;
 use crate::engine::memory::mappings::MapsEntry;
 use crate::engine::memory::pages::{list_pages, read_pages, split_into_chunks};
@@ -22,6 +23,7 @@ struct SharedMapping {
     /// The address at which offset 0 would be.
     base: u64,
     offsets: Range,
+    is_writable: bool,
 }
 
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub struct SharedMemoryCopier {
     mappings: BTreeMap<FileId, Vec<SharedMapping>>,
     /// The hash of each page that the target has, by offset.
     hashes: HashMap<(FileId, u64), u128>,
+    /// The files that the engine can open, which it reads instead of their mappings.
+    pub content: ContentCopier,
 }
 
 impl SharedMemoryCopier {
@@ -36,7 +40,13 @@ impl SharedMemoryCopier {
         let (start, end) = entry.range;
         let (base, offsets) =
             (start.wrapping_sub(entry.offset), (entry.offset, entry.offset + end - start));
-        self.mappings.entry(id).or_default().push(SharedMapping { pid, base, offsets });
+        let is_writable = entry.check_read_only().is_err();
+        self.mappings.entry(id).or_default().push(SharedMapping {
+            pid,
+            base,
+            offsets,
+            is_writable,
+        });
     }
 
     pub fn send_changes<'t>(
@@ -44,7 +54,14 @@ impl SharedMemoryCopier {
         find_tracee: impl Fn(i32) -> Option<&'t Tracee>,
         writer: &RecordWriter,
     ) -> Result<()> {
+        self.content.send_changes(writer)?;
         for (id, mappings) in std::mem::take(&mut self.mappings) {
+            if self.content.has_file(id) {
+                if mappings.iter().any(|mapping| mapping.is_writable) {
+                    self.content.mark_writable(id, writer)?;
+                }
+                continue;
+            }
             let mut visited = Vec::new();
             for mapping in mappings {
                 let Some(tracee) = find_tracee(mapping.pid) else { continue };

@@ -11,11 +11,12 @@ use serde::{Deserialize, Serialize};
 use super::ranges::Range;
 use crate::Cause;
 use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, Tracee};
-use crate::engine::files::{check_path_exists, is_deleted};
+use crate::engine::files::{MAX_CONTENT_BYTES, is_deleted};
 use crate::engine::process::Process;
 
 /// The mappings that the kernel creates, and that a restore moves to their old addresses.
 pub const KERNEL_MAPPINGS: [&str; 3] = ["[vvar]", "[vvar_vclock]", "[vdso]"];
+pub const VDSO_INDEX: usize = 2;
 pub const USER_ADDRESS_LIMIT: u64 = 0x7fff_ffff_f000;
 
 bitflags::bitflags! {
@@ -84,7 +85,14 @@ impl MapsEntry<'_> {
             _ if name.starts_with(b"/SYSV") => "System V shared memory".into(),
             _ if !name.starts_with(b"/") => path.to_string(),
             _ if is_shared && is_deleted(self.path) => return Ok(MappingKind::SharedMemory),
-            _ if let Err(description) = check_path_exists(self.path) => description,
+            // Programs reset such a mapping to its file, whose content is out of reach. The name of
+            // a memfd from an earlier move is a path.
+            _ if name.starts_with(b"/memfd:") && !name.starts_with(b"/memfd:/") => {
+                format!("{path} privately")
+            }
+            _ if is_deleted(self.path) && self.range.1 - self.range.0 > MAX_CONTENT_BYTES => {
+                format!("more than {MAX_CONTENT_BYTES} bytes of {path}")
+            }
             _ => return Ok(MappingKind::File),
         };
         Err(Cause::Mapping(description))

@@ -6,3 +6,4 @@ pub mod pages;
 pub mod ranges;
 pub mod restore;
 pub mod tracker;
+pub mod vdso;

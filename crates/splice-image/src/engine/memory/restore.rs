@@ -1,21 +1,28 @@
 //! Applies layout updates to the address space of a skeleton.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
 use syscalls::Sysno;
 
 use super::layout::{Backing, LayoutUpdate, Mapping};
 use super::mappings::{
-    KERNEL_MAPPINGS, MappingFlags, MappingKind, USER_ADDRESS_LIMIT, parse_mappings,
+    KERNEL_MAPPINGS, MappingFlags, MappingKind, USER_ADDRESS_LIMIT, VDSO_INDEX, parse_mappings,
 };
 use super::ranges::Range;
+use super::vdso::VdsoRedirection;
 use crate::engine::batch::{Batch, CONTROL_ADDRESS, CONTROL_END, Tracee, words};
 use crate::engine::files::{FileId, FileResolver};
 use crate::engine::tracer::Tracer;
 use crate::engine::transfer_socket::{MAX_DESCRIPTORS_PER_MESSAGE, TransferSocket};
 
 const MAP_DROPPABLE: i32 = 0x08;
+/// A redirected vDSO gets a random one of these slots, which follow the control area. The slots of
+/// earlier moves hold jumps.
+const VDSO_SLOT_COUNT: u64 = 1 << 22;
+const VDSO_SLOT_BYTES: u64 = 1 << 20;
 
 /// Each flag with the advice that sets it, and the advice that clears it.
 const ADVICE: [(MappingFlags, i32, Option<i32>); 8] = [
@@ -59,6 +66,7 @@ impl LayoutRestorer {
         tracee: &Tracee,
         transfer: &TransferSocket,
         files: &FileResolver,
+        redirection: Option<&VdsoRedirection>,
         update: &LayoutUpdate,
     ) -> Result<()> {
         let pid = tracee.process.host_pid;
@@ -70,11 +78,19 @@ impl LayoutRestorer {
             push_protection(&mut batch, mapping);
             push_flags(&mut batch, mapping, *old_flags);
         }
+        let mut old_vdso_address = None;
         // The key also says whether the mapping needs a writable descriptor.
         let mut file_mappings = BTreeMap::<(FileId, bool), Vec<(&Mapping, u64)>>::new();
         for mapping in &update.mapped {
             match mapping.backing {
                 Backing::Anonymous => push_mapping(&mut batch, mapping, None),
+                // With zeros for its data, the old code falls back to system calls.
+                Backing::Kernel(index) if redirection.is_some() => {
+                    push_mapping(&mut batch, mapping, None);
+                    if usize::from(index) == VDSO_INDEX {
+                        old_vdso_address = Some(mapping.range.0);
+                    }
+                }
                 Backing::Kernel(index) => {
                     let range = self.kernel_ranges.get_mut(index as usize).and_then(Option::take);
                     push_remap(
@@ -96,6 +112,10 @@ impl LayoutRestorer {
             batch.push(Sysno::madvise, words![*start, end - start, libc::MADV_DONTNEED_LOCKED]);
         }
         batch.run(tracer, tracee)?;
+        if let Some((redirection, address)) = redirection.zip(old_vdso_address) {
+            let content = redirection.build_content(self.relocate_vdso(tracer, tracee)?);
+            tracee.memory.write_all_at(&content, address).context("write the old vDSO")?;
+        }
 
         for group in Vec::from_iter(file_mappings).chunks(MAX_DESCRIPTORS_PER_MESSAGE) {
             let opened = group
@@ -112,6 +132,25 @@ impl LayoutRestorer {
             batch.run(tracer, tracee)?;
         }
         Ok(())
+    }
+
+    /// Moves the kernel's mappings from where the next restore needs space. Returns the vDSO's address.
+    fn relocate_vdso(&mut self, tracer: &mut Tracer, tracee: &Tracee) -> Result<u64> {
+        let ranges = std::mem::take(&mut self.kernel_ranges);
+        let (vdso_address, _) = ranges[VDSO_INDEX].context("the vDSO's layout has changed")?;
+        let distance = (1 + RandomState::new().hash_one(()) % VDSO_SLOT_COUNT) * VDSO_SLOT_BYTES;
+        let mut batch = Batch::new(tracee.process.host_pid);
+        for range in ranges.into_iter().flatten() {
+            // Unlike `mremap`, this fails if the address is in use.
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+            batch.push(
+                Sysno::mmap,
+                words![range.0 + distance, range.1 - range.0, 0, flags, -1_i32, 0],
+            );
+            push_remap(&mut batch, range, range.0 + distance);
+        }
+        batch.run(tracer, tracee)?;
+        Ok(vdso_address + distance)
     }
 }
 
