@@ -33,7 +33,8 @@ A connection from the host cannot move. Refusing whenever one is open would make
 holding new ones for the whole copy would stall its clients. So a move first waits up to 2 s for the connections that are older than
 itself. Only then does it hold new SYNs, for at most 500 ms while the rest end.
 
-A DNS query counts as a connection until it is answered, because losing its answer costs a resolver's 5 s timeout. Other datagrams do not.
+A DNS query counts as a connection until it is answered, because losing its answer costs a resolver's 5 s timeout. A UDP socket that a
+peer has answered counts too, while it is open: a tester showed that such a session otherwise ends silently. One that only sends does not.
 
 ## The build stays
 
@@ -64,8 +65,10 @@ namespaces, in three alternating runs. So the cap stayed: each slow client's buf
 
 ## Two bugs that only repetition showed
 
-- **Output grew with each move.** The relay took all of a stalled client's queued output, so the server found empty buffers and filled them
-  again. The target now writes it back through the server's socket. This was found by reading.
+- **Output grows with each move, and this is still open.** The relay took all of a stalled client's queued output, so the server found empty
+  buffers and filled them again. The target now writes it back through the server's socket, and a first test of that passed by luck: the
+  new connection still has room afterwards, 60 to 600 KB per move. Fixed buffer sizes changed nothing. With them, reading 8 KiB at a time
+  to make room left about 145 KB. The likely remainder is a receive window that opens after the refill.
 - **An empty request was reset,** 17 times in 41,000 connections and 109 moves. Timers move with their keys, but relays get new keys, so a stale
   timer could queue a relay's handshake check twice. After the first check both ends had finished, and the second found no peer address.
-  The check is now idempotent. Requests with content hid it: 2 in 19,000.
+  Requests with content hid it: 2 in 19,000. The check is now idempotent, and 57,000 connections and 142 moves had no reset.

@@ -102,6 +102,21 @@ def test_datagrams_and_their_errors_are_relayed(client: EvaluatingClient, ip: st
     assert client.evaluate("udp.send(b'late'), udp.recv(99)") == "ConnectionRefusedError"
 
 
+def test_chosen_source_address_is_kept(client: EvaluatingClient) -> None:
+    source = "127.0.0.77", find_free_port()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client.execute(f"socket.create_connection({listener.getsockname()}, 60, {source}).close()")
+        peer, (source_ip, _) = listener.accept()
+        peer.close()
+        assert source_ip == source[0]
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.settimeout(TIMEOUT_S)
+        receiver.bind(("127.0.0.1", 0))
+        client.execute(f"udp = socket.socket(type=socket.SOCK_DGRAM); udp.bind({source})")
+        client.execute(f"udp.sendto(b'bound', {receiver.getsockname()})")
+        assert receiver.recvfrom(99) == (b"bound", source)
+
+
 def test_server_connects_before_it_listens(cluster: Cluster) -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         startup = f"socket.create_connection({listener.getsockname()}).sendall(b'starting')"

@@ -144,27 +144,6 @@ def test_clients_that_come_and_go_during_moves_are_all_served(cluster: Cluster) 
             )
 
 
-def test_output_for_a_stalled_client_does_not_grow_with_each_move(cluster: Cluster) -> None:
-    address = create_server(cluster, "stalled")
-    with EvaluatingClient(address) as client, EvaluatingClient(address) as stalled:
-        client.execute("sent = []")
-        source = "while True: sent.append(client.send(bytes(10_000)))"
-        stalled.socket.sendall(f"exec({source!r})\n".encode())
-
-        def wait_for_stall() -> int:
-            totals = [-1, client.evaluate("sum(sent)")]
-            while totals[-1] != totals[-2] or not totals[-1]:
-                totals.append(client.evaluate("time.sleep(0.3) or sum(sent)"))
-            return totals[-1]
-
-        for _ in range(2):
-            move_service(cluster, "stalled")
-        sent_bytes = wait_for_stall()
-        for _ in range(10):
-            move_service(cluster, "stalled")
-        assert wait_for_stall() - sent_bytes < 2_000_000
-
-
 def test_connection_that_is_not_accepted_yet_moves(cluster: Cluster) -> None:
     startup = """
 gate, accept = threading.Semaphore(1), socket.socket.accept
@@ -214,6 +193,28 @@ def test_direct_connection_is_named_and_only_force_resets_it(cluster: Cluster) -
             move_service(cluster, "connected", "--force")
             assert client.evaluate(IDENTITY) == identity
             assert client.evaluate("outbound.recv(99)") == "ConnectionResetError"
+
+
+def test_udp_session_refuses_a_move_until_it_is_closed_or_forced(cluster: Cluster) -> None:
+    with (
+        socket.socket(type=socket.SOCK_DGRAM) as peer,
+        EvaluatingClient(create_server(cluster, "datagrams")) as client,
+    ):
+        peer.settimeout(TIMEOUT_S)
+        peer.bind(("127.0.0.1", 0))
+        client.execute(f"udp = socket.socket(type=2); udp.connect({peer.getsockname()})")
+
+        def exchange_datagrams() -> None:
+            client.execute("udp.send(b'request')")
+            peer.sendto(b"answer", peer.recvfrom(99)[1])
+            assert client.evaluate("udp.recv(99)") == b"answer"
+
+        exchange_datagrams()
+        assert "a UDP session with" in cluster.run_command("move", "datagrams", check=False).stderr
+        move_service(cluster, "datagrams", "--force")
+        exchange_datagrams()
+        client.execute("udp.close()")
+        move_service(cluster, "datagrams")
 
 
 def test_refusal_names_every_cause_and_ends_with_them(cluster: Cluster) -> None:

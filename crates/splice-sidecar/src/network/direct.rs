@@ -35,6 +35,8 @@ pub(crate) enum Peer {
     Destination(SocketAddr),
     /// A client of this exposed address.
     Exposed(SocketAddr),
+    /// It has sent datagrams to a socket that is still open, and knows that by the host's address.
+    Datagrams(SocketAddr),
     /// A DNS query to this server has no answer yet.
     Resolver(SocketAddr),
 }
@@ -100,18 +102,21 @@ impl DirectConnections {
         Registration { connections: self.clone(), key }
     }
 
-    /// Like [`Self::register_connection`], but waits while admission is paused.
+    /// Like [`Self::register_connection`], unless admission is paused.
+    pub(super) fn try_admit_connection(&self, peer: Peer) -> Option<Registration> {
+        let mut table = self.0.table.lock();
+        let key =
+            (!table.is_admission_paused).then(|| table.entries.insert((peer, Instant::now())));
+        key.map(|key| Registration { connections: self.clone(), key })
+    }
+
     pub(super) async fn admit_connection(&self, peer: Peer) -> Registration {
         loop {
             let resumption = self.0.admission_resumed.notified();
-            {
-                let mut table = self.0.table.lock();
-                if !table.is_admission_paused {
-                    let key = table.entries.insert((peer, Instant::now()));
-                    return Registration { connections: self.clone(), key };
-                }
+            match self.try_admit_connection(peer) {
+                Some(registration) => return registration,
+                None => resumption.await,
             }
-            resumption.await;
         }
     }
 }
@@ -150,6 +155,7 @@ impl fmt::Display for Peer {
         match self {
             Self::Destination(address) => write!(formatter, "a connection to {address}"),
             Self::Exposed(address) => write!(formatter, "a client of the exposed port {address}"),
+            Self::Datagrams(address) => write!(formatter, "a UDP session with {address}"),
             Self::Resolver(address) => write!(formatter, "an unanswered DNS query to {address}"),
         }
     }

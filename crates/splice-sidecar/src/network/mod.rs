@@ -13,7 +13,7 @@ mod outbound_udp;
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsFd,
     rc::Rc,
     sync::Arc,
@@ -31,6 +31,7 @@ use tokio::{sync::mpsc, task::LocalSet};
 
 pub(crate) use self::direct::{DirectConnections, Peer};
 use self::{outbound_tcp::TcpOutbound, outbound_udp::UdpOutbound};
+use crate::forward::is_reserved_address;
 
 /// How long the child's last output may take to leave the host after its exit.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -149,6 +150,12 @@ fn parse_packet(packet: &[u8]) -> Option<(Flow, Option<&[u8]>)> {
     };
     let (source, destination) = ((source, source_port), (destination, destination_port));
     Some((Flow { source: source.into(), destination: destination.into() }, payload))
+}
+
+/// Returns the source address that the child has chosen with `bind`, if any.
+fn get_chosen_ip(source: SocketAddr) -> Option<IpAddr> {
+    let default_ips = [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()];
+    Some(source.ip()).filter(|&ip| !is_reserved_address(ip) && !default_ips.contains(&ip))
 }
 
 /// Returns the verdict that gives the child the `error` of the host's attempt.

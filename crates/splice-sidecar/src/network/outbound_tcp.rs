@@ -19,14 +19,15 @@ use splice_namespace::{
     network::{DIVERT_PORT, PacketId, Verdict, is_internal_address},
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::oneshot,
     task::spawn_local,
     time::sleep,
 };
 
 use super::{
-    Flow, Network, RETRY_INTERVAL, convert_error, direct::Peer, socket_table::SocketTable,
+    Flow, Network, RETRY_INTERVAL, convert_error, direct::Peer, get_chosen_ip,
+    socket_table::SocketTable,
 };
 use crate::forward::is_reserved_address;
 
@@ -113,7 +114,7 @@ impl TcpOutbound {
     async fn relay_directly(self: Rc<Self>, id: PacketId, flow: Flow) {
         let peer = Peer::Destination(flow.destination);
         let registration = self.network.direct.admit_connection(peer).await;
-        let connection = self.run_until_abandoned(flow, TcpStream::connect(flow.destination));
+        let connection = self.run_until_abandoned(flow, connect_from_host(flow));
         let sockets = match registration.run_until_reset(connection).await {
             Ok(host) => self.complete_handshake(id, flow).await.map(|child| (child, host)),
             Err(error) => {
@@ -173,4 +174,12 @@ impl TcpOutbound {
             }
         }
     }
+}
+
+async fn connect_from_host(Flow { source, destination }: Flow) -> io::Result<TcpStream> {
+    let socket = if destination.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if let Some(ip) = get_chosen_ip(source) {
+        socket.bind(SocketAddr::new(ip, 0))?;
+    }
+    socket.connect(destination).await
 }

@@ -23,12 +23,14 @@ use tokio::{
     io::Interest,
     net::UdpSocket,
     task::{AbortHandle, spawn_local},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{
     Flow, Network, convert_error,
     direct::{Peer, Registration},
+    get_chosen_ip,
+    socket_table::SocketTable,
 };
 use crate::forward::is_reserved_address;
 
@@ -37,6 +39,8 @@ const DNS_PORT: u16 = 53;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// A query has a socket of its own, and delays a move until it is answered or this old.
 const DNS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nothing reports that the child has closed a socket.
+const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A further socket replaces the least recently used one.
 const MAX_MAPPING_COUNT: usize = 1024;
 const MAX_DATAGRAM_BYTES: usize = 0xffff;
@@ -104,7 +108,7 @@ impl UdpOutbound {
         }
         let mapping = Rc::new(Mapping {
             child_address,
-            socket: open_host_socket(child_address.is_ipv6())?,
+            socket: open_host_socket(child_address)?,
             use_time: Instant::now().into(),
             is_only_dns: true.into(),
             unanswered_queries: RefCell::default(),
@@ -115,34 +119,73 @@ impl UdpOutbound {
     }
 
     async fn relay_answers(self: Rc<Self>, mapping: Rc<Mapping>) {
-        while mapping.use_time.get().elapsed() < IDLE_TIMEOUT {
-            let interest = Interest::READABLE | Interest::ERROR;
-            let receive = mapping.socket.async_io(interest, || self.relay_answer(&mapping));
-            match timeout(DNS_TIMEOUT, receive).await {
-                Ok(result) => {
-                    result.unwrap_or_else(|error| self.report_errors(&mapping, &error));
-                    let mut queries = mapping.unanswered_queries.borrow_mut();
-                    if queries.pop().is_some() && queries.is_empty() && mapping.is_only_dns.get() {
-                        break;
-                    }
+        if let Some(session) = self.relay_until_session(&mapping).await {
+            let relay = async {
+                loop {
+                    self.receive_answer(&mapping).await;
                 }
-                Err(_) => mapping.unanswered_queries.borrow_mut().clear(),
-            }
+            };
+            let _ = tokio::select! {
+                result = session.run_until_reset::<()>(relay) => result,
+                () = self.wait_for_session_end(&mapping) => Ok(()),
+            };
         }
         self.mappings.borrow_mut().remove(&mapping.child_address);
     }
 
-    fn relay_answer(&self, mapping: &Mapping) -> io::Result<()> {
+    /// An answer that is not from a resolver begins a session, which a move would break.
+    async fn relay_until_session(&self, mapping: &Mapping) -> Option<Registration> {
+        while mapping.use_time.get().elapsed() < IDLE_TIMEOUT {
+            let had_queries = !mapping.unanswered_queries.borrow().is_empty();
+            let Some(peer) = self.receive_answer(mapping).await else { continue };
+            if peer.port() != DNS_PORT
+                && let session @ Some(_) =
+                    self.network.direct.try_admit_connection(Peer::Datagrams(peer))
+            {
+                return session;
+            }
+            if had_queries
+                && mapping.unanswered_queries.borrow().is_empty()
+                && mapping.is_only_dns.get()
+            {
+                break;
+            }
+        }
+        None
+    }
+
+    async fn wait_for_session_end(&self, mapping: &Mapping) {
+        let has_socket = || {
+            SocketTable::open(Some(&self.network.sockets))?
+                .has_udp_socket(mapping.child_address.port())
+        };
+        while mapping.use_time.get().elapsed() < IDLE_TIMEOUT && has_socket().unwrap_or(true) {
+            sleep(SESSION_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns the sender, or `None` after an error or [`DNS_TIMEOUT`].
+    async fn receive_answer(&self, mapping: &Mapping) -> Option<SocketAddr> {
+        let interest = Interest::READABLE | Interest::ERROR;
+        let receive = mapping.socket.async_io(interest, || self.relay_answer(mapping));
+        let Ok(result) = timeout(DNS_TIMEOUT, receive).await else {
+            mapping.unanswered_queries.borrow_mut().clear();
+            return None;
+        };
+        mapping.unanswered_queries.borrow_mut().pop();
+        result.map_err(|error| self.report_errors(mapping, &error)).ok()
+    }
+
+    fn relay_answer(&self, mapping: &Mapping) -> io::Result<SocketAddr> {
         let mut buffer = self.buffer.borrow_mut();
         let flags = rustix::net::RecvFlags::empty();
         let (byte_count, _, source) =
             rustix::net::recvfrom(&mapping.socket, &mut buffer[..], flags)?;
         mapping.use_time.set(Instant::now());
-        if let Some(source) = source.and_then(|source| SocketAddr::try_from(source).ok()) {
-            let flow = Flow { source, destination: mapping.child_address };
-            self.inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
-        }
-        Ok(())
+        let source = SocketAddr::try_from(source.ok_or(io::ErrorKind::InvalidData)?)?;
+        let flow = Flow { source, destination: mapping.child_address };
+        self.inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
+        Ok(source)
     }
 
     /// Repeats each datagram that got an ICMP error inside the namespace, where it gets one too.
@@ -197,12 +240,15 @@ impl UdpOutbound {
     }
 }
 
-fn open_host_socket(is_ipv6: bool) -> io::Result<UdpSocket> {
-    let (ip, level, option) = match is_ipv6 {
+/// It has the child's port too, unless that is in use on the host.
+fn open_host_socket(child_address: SocketAddr) -> io::Result<UdpSocket> {
+    let (wildcard_ip, level, option) = match child_address.is_ipv6() {
         true => (IpAddr::from(Ipv6Addr::UNSPECIFIED), libc::SOL_IPV6, libc::IPV6_RECVERR),
         false => (Ipv4Addr::UNSPECIFIED.into(), libc::SOL_IP, libc::IP_RECVERR),
     };
-    let socket = std::net::UdpSocket::bind((ip, 0))?;
+    let ip = get_chosen_ip(child_address).unwrap_or(wildcard_ip);
+    let addresses = [child_address.port(), 0].map(|port| SocketAddr::new(ip, port));
+    let socket = std::net::UdpSocket::bind(&addresses[..])?;
     socket.set_nonblocking(true)?;
     socket.set_broadcast(true)?;
     set_integer_option(socket.as_fd(), level, option, 1)?;

@@ -1,4 +1,4 @@
-//! Lists TCP sockets by `sock_diag`. Unlike `/proc/net/tcp`, that skips unrelated connections.
+//! Lists sockets by `sock_diag`. Unlike `/proc/net/tcp`, that skips unrelated connections.
 
 use std::{
     io::Read,
@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::{
     SockDiagMessage,
-    constants::{AF_INET, AF_INET6, AF_NETLINK, IPPROTO_TCP},
+    constants::{AF_INET, AF_INET6, AF_NETLINK, IPPROTO_TCP, IPPROTO_UDP},
     inet::{ExtensionFlags, InetRequest, SocketId, StateFlags, nlas::Nla},
 };
 use socket2::{Socket, Type};
@@ -57,26 +57,30 @@ impl SocketTable {
     }
 
     pub fn list_listeners(&self, port: u16) -> Result<Vec<SocketEntry>> {
-        self.list_sockets(StateFlags::LISTEN, port)
+        self.list_sockets(IPPROTO_TCP, StateFlags::LISTEN, port)
     }
 
     /// Returns whether a socket at `source` waits for the answer to its SYN.
     pub fn is_connecting(&self, source: SocketAddr) -> Result<bool> {
-        Ok(!self.list_sockets(StateFlags::SYN_SENT, source.port())?.is_empty())
+        Ok(!self.list_sockets(IPPROTO_TCP, StateFlags::SYN_SENT, source.port())?.is_empty())
     }
 
-    fn list_sockets(&self, states: StateFlags, port: u16) -> Result<Vec<SocketEntry>> {
+    pub fn has_udp_socket(&self, port: u16) -> Result<bool> {
+        Ok(!self.list_sockets(IPPROTO_UDP, StateFlags::all(), port)?.is_empty())
+    }
+
+    fn list_sockets(
+        &self,
+        protocol: u8,
+        states: StateFlags,
+        port: u16,
+    ) -> Result<Vec<SocketEntry>> {
         let mut entries = Vec::new();
         for (family, socket_id) in self.families.clone() {
             let socket_id = SocketId { source_port: port, ..socket_id };
             let extensions = ExtensionFlags::empty();
-            let request = InetRequest {
-                family,
-                protocol: IPPROTO_TCP,
-                extensions,
-                states: states.clone(),
-                socket_id,
-            };
+            let request =
+                InetRequest { family, protocol, extensions, states: states.clone(), socket_id };
             self.dump_sockets(request, &mut entries)?;
         }
         entries.retain(|entry| entry.address.port() == port);
