@@ -24,6 +24,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 
 ## Process images
 
+- [The process image engine, CRIU and the prototype](image-engine.md)
+- [An image is exact, or it is refused](image-exactness.md)
 - [Namespaces for an unmodified server, without root](child-namespaces.md)
 - [A process image through the existing handover, and the baseline for images](image-handover.md)
 - [The working directory of a process image](image-working-directory.md)

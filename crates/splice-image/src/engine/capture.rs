@@ -11,14 +11,15 @@ use super::convergence::Convergence;
 use super::descriptors::DescriptionId;
 use super::descriptors::detached::UnheldConnections;
 use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
-use super::descriptors::table::{Snapshot, Table};
+use super::descriptors::table::Table;
+use super::descriptors::table::snapshot::Snapshot;
 use super::files::{DirectorySource, FileCatalog};
 use super::host::{HostDifferences, HostIdentity};
 use super::parallel::run_both;
 use super::process_state::capture_states;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordWriter};
-use super::refusals::{RefusalList, convert_error};
+use super::refusals::{RefusalList, convert_error, explain_error};
 use super::stop::{StoppedTree, Stopper};
 use super::survey::{add_observed_refusals, check_process, list_processes};
 use super::threads::interrupted::InterruptedCalls;
@@ -31,6 +32,8 @@ use crate::{Cause, ClockOffsets, ImageError, RoundSummary, SourceEvent};
 /// A round stops the program to update the skeleton's processes and descriptors, unless it has
 /// done so within this time.
 const MIN_STOP_INTERVAL: Duration = Duration::from_millis(20);
+/// After a long stop, the program also runs for this multiple of it, to catch up with its clients.
+const RUN_TIME_FACTOR: u32 = 3;
 /// A cause is often brief, such as the netlink socket of a name lookup. The program runs for each
 /// of these times before another attempt.
 const RETRY_DELAYS: [Duration; 3] =
@@ -62,6 +65,7 @@ pub(crate) fn run_source(
         tracked: TrackedTree::default(),
         table: Table::default(),
         last_stop: None,
+        stop_interval: MIN_STOP_INTERVAL,
         has_failed_stop: false,
     };
     match capture.handle_commands(&commands) {
@@ -75,7 +79,12 @@ pub(crate) fn run_source(
             if let Err(error) = capture.remove_control_areas() {
                 tracing::debug!("the control areas remain until the next move: {error:#}");
             }
-            Err(result.err().map(convert_error))
+            let root = &program.get_launch().map_err(convert_error)?.root;
+            // A main thread that has ended alone looks the same, and the survey names that.
+            let has_causes = || root.is_exiting() && !program.list_refusals().is_empty();
+            Err(result.err().map(|error| {
+                convert_error(if has_causes() { error } else { explain_error(error, root) })
+            }))
         }
     }
 }
@@ -92,6 +101,7 @@ struct Capture<'a> {
     /// The descriptors that the target has.
     table: Table,
     last_stop: Option<Instant>,
+    stop_interval: Duration,
     /// Threads may be seized and not stopped. Only the end of this thread releases them.
     has_failed_stop: bool,
 }
@@ -180,7 +190,7 @@ impl Capture<'_> {
         if self.last_stop.is_none() {
             self.files.add_large_files(&list_processes(self.program));
         }
-        if self.last_stop.is_none_or(|time| time.elapsed() > MIN_STOP_INTERVAL) {
+        if self.last_stop.is_none_or(|time| time.elapsed() > self.stop_interval) {
             self.retry_refusals(Self::update_skeleton)?;
         }
         self.tracked.send_memory(self.files, self.writer, None)?;
@@ -258,6 +268,7 @@ impl Capture<'_> {
         drop(tree);
         tracing::debug!(duration = ?start.elapsed(), "stopped the program to update the skeleton");
         self.last_stop = Some(Instant::now());
+        self.stop_interval = MIN_STOP_INTERVAL.max(start.elapsed() * RUN_TIME_FACTOR);
         self.send_table(table, fd_limits)
     }
 

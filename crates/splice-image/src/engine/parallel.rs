@@ -1,10 +1,14 @@
 //! Scoped threads for the steps of a pause.
 
 use std::panic::resume_unwind;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::{self, ScopedJoinHandle};
 
-const MAX_WORKER_COUNT: usize = 4;
+const MAX_WORKER_COUNT: usize = 8;
+/// The query reads the cgroup's files, so it is not repeated.
+static CPU_COUNT: LazyLock<usize> =
+    LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 
 /// Runs `background` on a new thread, and `foreground` on the calling one, which may be a tracer.
 pub fn run_both<A: Send, B>(
@@ -26,7 +30,7 @@ pub fn map_in_parallel<I: Sync, T: Send>(items: &[I], function: impl Fn(&I) -> T
         indexes.map_while(|index| Some((index, function(items.get(index)?)))).collect::<Vec<_>>()
     };
     thread::scope(|scope| {
-        let worker_count = items.len().min(MAX_WORKER_COUNT);
+        let worker_count = items.len().min(MAX_WORKER_COUNT).min(*CPU_COUNT);
         let workers: Vec<_> = (1..worker_count).map(|_| scope.spawn(process_items)).collect();
         let mut results = process_items();
         results.extend(workers.into_iter().flat_map(join_worker));

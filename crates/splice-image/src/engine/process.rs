@@ -95,6 +95,12 @@ impl Process {
         poll_descriptor(&self.pidfd, PollFlags::IN).contains(PollFlags::IN)
     }
 
+    /// Unlike [`Self::has_exited`], this holds as soon as its paths no longer resolve.
+    pub fn is_exiting(&self) -> bool {
+        fs::read_link(self.get_path("root"))
+            .is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    }
+
     pub fn kill(&self) {
         // The only error is that the process has exited.
         let _ = process::pidfd_send_signal(&self.pidfd, Signal::KILL);

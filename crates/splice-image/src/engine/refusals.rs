@@ -52,3 +52,12 @@ pub fn convert_error(error: anyhow::Error) -> ImageError {
         _ => ImageError::Failed(format!("{error:#}")),
     }
 }
+
+/// The files of a process that has been killed seem to be missing, which is no cause for a refusal.
+pub fn explain_error(error: anyhow::Error, root: &Process) -> anyhow::Error {
+    if root.is_exiting() {
+        anyhow::anyhow!("the root process ended during the move")
+    } else {
+        error
+    }
+}

@@ -19,7 +19,7 @@ use super::memory::vdso::VdsoRedirection;
 use super::process_state::ProcessState;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
-use super::refusals::convert_error;
+use super::refusals::{convert_error, explain_error};
 use super::skeleton::{Skeleton, TRACE_OPTIONS};
 use super::sys::ptrace::get_extended_state;
 use super::threads::interrupted::find_interrupted_connect;
@@ -43,8 +43,13 @@ pub(crate) fn run_target(
     };
     // The source stays paused until it has the error, so the error precedes the skeleton's teardown.
     let (mut restorer, mut directory, mut temporary) = (None, None, None);
-    let result = Restorer::start(options, &mut input)
-        .and_then(|started| restorer.insert(started).apply_records(&mut input));
+    let result = Restorer::start(options, &mut input).and_then(|started| {
+        let root = started.program.get_launch()?.root.clone();
+        restorer
+            .insert(started)
+            .apply_records(&mut input)
+            .map_err(|error| explain_error(error, &root))
+    });
     let result = result.and_then(|()| {
         input.report_progress();
         ensure!(

@@ -15,6 +15,7 @@ use syscalls::Sysno;
 
 use super::batch::{Batch, CONTROL_ADDRESS, Tracee, words};
 use super::files::{FileId, FileResolver};
+use super::last_pid::write_last_pid;
 use super::memory::restore::LayoutRestorer;
 use super::process::{INIT_PID, Process};
 use super::process_state::{PROTECTION_KEYS, push_memory_bounds};
@@ -140,6 +141,10 @@ impl Skeleton {
                 process.remove_other_threads(&mut self.tracer, tids)?;
             }
         }
+        // The temporary parent of an orphan takes the next pid, which no process may need.
+        if update.added.iter().any(|(lineage, _)| lineage.parent_pid == INIT_PID) {
+            self.restore_last_pid(update)?;
+        }
         for (lineage, executable) in &update.added {
             self.add_process(*lineage, *executable, files)
                 .with_context(|| format!("create process {}", lineage.pid))?;
@@ -164,7 +169,12 @@ impl Skeleton {
                 .threads
                 .extend(missing.into_iter().zip(batch.run(tracer, &process.tracee)?.created_tids));
         }
-        Ok(())
+        self.restore_last_pid(update)
+    }
+
+    fn restore_last_pid(&mut self, update: &TreeUpdate) -> Result<()> {
+        let (tracer, root) = self.split_mut(self.root.pid)?;
+        update.last_pid.map_or(Ok(()), |last_pid| write_last_pid(tracer, &root.tracee, last_pid))
     }
 
     fn remove_process(&mut self, pid: i32) -> Result<()> {

@@ -22,6 +22,8 @@ use crate::{Cause, ClockOffsets};
 
 /// A thread does not stop during an uninterruptible call, such as `fsync`.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+/// The part of [`STOP_TIMEOUT`] for measuring sleeps, each of which waits for a certain CPU.
+const MEASURING_TIMEOUT: Duration = Duration::from_millis(100);
 /// The time for which a thread runs to leave the vDSO.
 const VDSO_EXIT_DELAY: Duration = Duration::from_micros(20);
 /// The selector of the 64-bit code segment.
@@ -146,7 +148,8 @@ impl Stopper<'_> {
         mut tids: Vec<i32>,
         deadline: Instant,
     ) -> Result<()> {
-        let measured = tids.iter().filter(|_| self.should_measure_sleeps);
+        let is_early = || Instant::now() + STOP_TIMEOUT - MEASURING_TIMEOUT < deadline;
+        let measured = tids.iter().filter(|_| self.should_measure_sleeps && is_early());
         let sleeps: BTreeMap<i32, SleepStart> = measured
             .filter_map(|tid| Some((*tid, SleepStart::measure(*tid, self.clocks).ok()??)))
             .collect();

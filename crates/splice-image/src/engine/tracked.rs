@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::batch::Tracee;
 use super::files::FileCatalog;
+use super::last_pid::read_last_pid;
 use super::memory::pages::send_pages;
 use super::memory::tracker::MemoryTracker;
 use super::parallel::map_in_parallel;
@@ -82,6 +83,8 @@ impl TrackedTree {
         for stopped in tree.list_live() {
             update.threads.push((stopped.process.pid, self.translate_tids(stopped)?));
         }
+        let root = tree.processes.first().context("the tree is empty")?;
+        update.last_pid = read_last_pid(tracer, self.get_tracee(root)?)?;
         Ok(update)
     }
 

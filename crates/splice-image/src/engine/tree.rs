@@ -51,4 +51,5 @@ pub struct TreeUpdate {
     pub added: Vec<(Lineage, Option<FileId>)>,
     /// The thread ids of each live process.
     pub threads: Vec<(i32, Vec<i32>)>,
+    pub last_pid: Option<i32>,
 }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use splice_image::{ConnectionKey, DetachedConnection};
+use splice_image::{ConnectionKey, DetachedConnection, ImageError};
 
 use crate::host::{Fault, Host};
 
@@ -56,6 +56,27 @@ pub fn busy_program_survives_moves_and_aborts() {
         server.host.try_move(fault, &mut replace_client).unwrap();
         assert_eq!(server.host.detached, [] as [DetachedConnection; 0]);
         exchange_request(&mut server.host, client, "", &mut request_count);
+    }
+}
+
+pub fn killed_skeleton_leaves_the_source_unharmed() {
+    let (mut server, mut request_count) = (BusyServer::start(&["64"]), 0);
+    let control = server.host.connect(PORT);
+    for index in (0..32).step_by(3) {
+        exchange_request(&mut server.host, control, "wait", &mut request_count);
+        let result = server.host.try_move(Fault::KillSkeleton(index), &mut |_| {});
+        assert!(matches!(result, Err(ImageError::Failed(_))), "{result:?}");
+    }
+    server.host.move_program();
+    exchange_request(&mut server.host, control, "wait", &mut request_count);
+}
+
+pub fn killed_program_ends_its_move() {
+    for index in [0, 4, 12] {
+        let mut server = BusyServer::start(&["64"]);
+        server.host.connect(PORT);
+        let result = server.host.try_move(Fault::KillProgram(index), &mut |_| {});
+        assert!(matches!(result, Err(ImageError::Failed(_))), "{result:?}");
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Domain, Socket, Type};
 use splice_image::{
     ClockOffsets, ConnectionKey, ConnectionQueues, DetachedConnection, ImageError, ImageSource,
@@ -91,6 +92,9 @@ pub enum Fault {
     None,
     ThawBeforeFreeze,
     ThawAfterStaging,
+    /// Kills the target's root process, or the source's, at the record with this index.
+    KillSkeleton(usize),
+    KillProgram(usize),
     /// Changes the first byte of this text wherever a record has it.
     CorruptRecords(&'static [u8]),
 }
@@ -172,6 +176,13 @@ impl Host {
         self.root_pid = process.pid.as_raw_pid();
     }
 
+    /// Its parent does not reap it, so the pid stays valid.
+    fn kill_root(&self) {
+        if let Some(pid) = Pid::from_raw(self.root_pid) {
+            kill_process(pid, Signal::KILL).unwrap();
+        }
+    }
+
     fn has_exited(&self) -> bool {
         std::fs::read_link(format!("/proc/{}/cwd", self.root_pid)).is_err()
     }
@@ -219,12 +230,20 @@ impl Host {
         let target = ImageTarget::start(next.build_options(), waker.clone()).unwrap();
         let mut source = Some(ImageSource::start(self.get_program(), waker).unwrap());
         let (mut ended_round, mut target_error, mut freeze_time) = (None, None, Instant::now());
-        let mut is_frozen = false;
+        let (mut is_frozen, mut record_count) = (false, 0);
         self.detached.clear();
         loop {
             while let Some(event) = source.as_ref().and_then(ImageSource::poll_event) {
                 match event {
-                    SourceEvent::Record(record) => target.push_record(fault.apply(record)),
+                    SourceEvent::Record(record) => {
+                        match fault {
+                            Fault::KillSkeleton(index) if index <= record_count => next.kill_root(),
+                            Fault::KillProgram(index) if index == record_count => self.kill_root(),
+                            _ => {}
+                        }
+                        record_count += 1;
+                        target.push_record(fault.apply(record));
+                    }
                     SourceEvent::RoundEnded(summary) => ended_round = Some(summary),
                     SourceEvent::Detached(connections) => self.remove_detached(connections),
                     SourceEvent::Frozen => is_frozen = true,
@@ -263,6 +282,11 @@ impl Host {
                     match fault {
                         _ if !summary.should_freeze => source.start_round(),
                         Fault::ThawBeforeFreeze => source.thaw(),
+                        Fault::KillSkeleton(index) | Fault::KillProgram(index)
+                            if record_count <= index =>
+                        {
+                            source.start_round()
+                        }
                         _ => source.freeze(self.list_sockets()),
                     }
                 }

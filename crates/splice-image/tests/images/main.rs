@@ -46,6 +46,8 @@ fn main() {
 
     let mut trials = build_trials![
         busy::busy_program_survives_moves_and_aborts,
+        busy::killed_program_ends_its_move,
+        busy::killed_skeleton_leaves_the_source_unharmed,
         connections::connection_attempts_continue,
         connections::connection_that_the_relay_has_reset_stays_reset,
         connections::connections_without_a_descriptor_return_to_the_relay,

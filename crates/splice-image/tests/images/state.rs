@@ -90,6 +90,7 @@ pub fn probed_features_are_absent_and_do_not_refuse() {
         "[(libc.syscall(number, 1, 0), ctypes.get_errno()) for number in (425, 206, 435, 323)]",
     );
     assert_eq!(errors, "[(-1, 38), (-1, 38), (-1, 38), (-1, 38)]");
+    python.evaluate("expect_errno(errno.EPROTONOSUPPORT, lambda: socket.socket(proto=262))"); // MPTCP
     python.host.move_program();
 }
 

@@ -162,10 +162,7 @@ impl Scanner<'_> {
         let tcp_info = if is_socket { TcpInfo::read(&file).ok() } else { None };
         let object = match (stream, tcp_info) {
             (Some(object), _) => object,
-            (_, Some(info))
-                if get_option::<i32>(&file, libc::SOL_SOCKET, libc::SO_PROTOCOL)?
-                    == libc::IPPROTO_TCP =>
-            {
+            (_, Some(info)) => {
                 let object;
                 (object, scanned.details) = scan_tcp_socket(&file, inode, info, self.relayed)?;
                 object

@@ -25,7 +25,8 @@ use crate::engine::sys::descriptor::{
 /// A peek at a send queue also returns the acknowledged part of its first buffer.
 const MAX_ACKNOWLEDGED_PREFIX: usize = 1 << 20;
 
-const REFILL_READ_BYTES: usize = 64 << 10;
+/// The program fills whatever room a read makes beyond the need, and the next move carries that.
+const REFILL_READ_BYTES: usize = 8 << 10;
 const REFILL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The state of the program's end of a connection, unless that is open and idle.
@@ -63,8 +64,7 @@ pub fn capture_relayed_state(
     relay_fd: RawFd,
 ) -> Result<Option<ConnectionState>> {
     let is_idle = get_unacknowledged_length(&relay_fd)? == 0
-        && get_unacknowledged_length(socket)? == 0
-        && get_unread_length(socket)? == 0
+        && has_empty_queues(socket)?
         && poll_descriptor(socket, PollFlags::RDHUP).is_empty()
         && poll_descriptor(&relay_fd, PollFlags::IN | PollFlags::RDHUP).is_empty();
     if is_idle {
@@ -76,6 +76,12 @@ pub fn capture_relayed_state(
     state.is_input_finished = has_finished_writing(TcpInfo::read(&relay_socket)?.state);
     let is_open = !state.is_input_finished && !state.has_shutdown();
     Ok((!is_open || !state.input.is_empty() || !state.output.is_empty()).then_some(state))
+}
+
+fn has_empty_queues(socket: &OwnedFd) -> Result<bool> {
+    let [received, _, _, _, _, queued]: [u32; 6] =
+        get_option(socket, SOL_SOCKET, libc::SO_MEMINFO)?;
+    Ok(received == 0 && queued == 0)
 }
 
 /// `peer` is `None` if the other end is closed, and all that it wrote has arrived.
@@ -213,13 +219,9 @@ pub fn refill_output(
         }
         ensure!(Instant::now() < deadline, "a connection took no output within {REFILL_TIMEOUT:?}");
         set_option(relay_socket, SOL_TCP, libc::TCP_QUICKACK, &1)?;
-        prefix.reserve(REFILL_READ_BYTES);
-        match net::recv(
-            relay_socket,
-            rustix::buffer::spare_capacity(&mut prefix),
-            RecvFlags::DONTWAIT,
-        ) {
-            Ok(_) => {}
+        let mut buffer = [0; REFILL_READ_BYTES];
+        match net::recv(relay_socket, &mut buffer, RecvFlags::DONTWAIT) {
+            Ok((length, _)) => prefix.extend(&buffer[..length]),
             Err(Errno::AGAIN) => std::thread::yield_now(),
             Err(error) => return Err(error).context("make room for a connection's output"),
         }

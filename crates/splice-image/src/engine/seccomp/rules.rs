@@ -41,9 +41,9 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     epoll_pwait2, eventfd, eventfd2, signalfd, signalfd4, timerfd_create, timerfd_settime,
     timerfd_gettime, inotify_init, inotify_init1, inotify_add_watch, inotify_rm_watch,
     fanotify_init, fanotify_mark, memfd_create, memfd_secret, pidfd_open, pidfd_getfd,
-    perf_event_open, flock,
+    perf_event_open, flock, landlock_create_ruleset, landlock_add_rule,
     // Sockets.
-    socket, socketpair, bind, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
+    socketpair, bind, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
     getsockopt, sendto, recvfrom, sendmsg, recvmsg, sendmmsg, recvmmsg,
     // Reading the file system.
     stat, fstat, lstat, newfstatat, statx, statfs, fstatfs, ustat, access, faccessat, faccessat2,
@@ -102,6 +102,7 @@ pub fn list_call_rules() -> Vec<CallRules> {
         build_setsockopt_rules(),
         build_value_rules(fcntl, 1, Action::Allow, &[(&list_notified_commands(), Action::Notify)]),
         build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Notify)]),
+        build_socket_rules(),
         build_madvise_rules(),
         build_clone_rules(),
         build_prctl_rules(),
@@ -154,6 +155,21 @@ fn build_open_rules(call: Sysno, argument_index: u32) -> CallRules {
 
 fn list_notified_commands() -> [i32; 5] {
     [libc::F_SETOWN, F_SETOWN_EX, F_SETSIG, libc::F_SETLEASE, libc::F_NOTIFY]
+}
+
+/// Go probes for MPTCP. Its sockets, and those of SMC, would pass for TCP in a scan.
+fn build_socket_rules() -> CallRules {
+    const IPPROTO_SMC: i32 = 256;
+    const AF_SMC: i32 = 43;
+    let protocols = [libc::IPPROTO_MPTCP, IPPROTO_SMC];
+    let mut rules = build_value_rules(
+        socket,
+        2,
+        Action::Allow,
+        &[(&protocols, Action::Deny(libc::EPROTONOSUPPORT))],
+    );
+    rules.cases.push((vec![require_value(0, AF_SMC)], Action::Deny(libc::EAFNOSUPPORT)));
+    rules
 }
 
 fn build_setsockopt_rules() -> CallRules {

@@ -1,46 +1,24 @@
-//! The descriptor tables of all processes as one value, and the differences between two of them.
+//! Joins the scanned descriptors to a table: shared descriptions, peers and epoll entries.
 
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 
 use anyhow::Result;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
 
-use super::detached::Listener;
-use super::epoll::{Entry, EntryKey, RawEntry};
-use super::locks::FileLock;
-use super::scan::{Details, ScannedDescriptor};
-use super::tcp;
-use super::tcp_queues::{ConnectionState, capture_state};
-use super::unix::{UnixState, describe_name};
-use super::{Description, DescriptionId, Object, Slot, SlotKey, TcpPeer};
+use super::Table;
+use crate::engine::descriptors::detached::Listener;
+use crate::engine::descriptors::epoll::{Entry, RawEntry};
+use crate::engine::descriptors::locks::FileLock;
+use crate::engine::descriptors::scan::{Details, ScannedDescriptor};
+use crate::engine::descriptors::tcp;
+use crate::engine::descriptors::tcp_queues::{ConnectionState, capture_state};
+use crate::engine::descriptors::unix::{UnixState, describe_name};
+use crate::engine::descriptors::{Description, DescriptionId, Object, Slot, TcpPeer};
 use crate::engine::process::Process;
 use crate::engine::refusals::RefusalList;
 use crate::engine::sys::descriptor::{is_epoll_target, is_same_description};
 use crate::{Cause, ConnectionKey};
-
-#[derive(Default)]
-pub struct Table {
-    pub descriptions: BTreeMap<DescriptionId, Description>,
-    pub slots: BTreeMap<SlotKey, Slot>,
-    pub epoll_entries: BTreeMap<EntryKey, Entry>,
-}
-
-/// The target applies the fields in this order.
-#[derive(Default, Serialize, Deserialize)]
-pub struct TableUpdate {
-    pub removed_entries: Vec<EntryKey>,
-    pub removed_descriptions: Vec<DescriptionId>,
-    pub removed_slots: Vec<SlotKey>,
-    /// New descriptions, and those whose flags or options have changed.
-    pub descriptions: Vec<(DescriptionId, Description)>,
-    /// New descriptors, and those whose `FD_CLOEXEC` has changed.
-    pub slots: Vec<(SlotKey, Slot)>,
-    pub entries: Vec<(EntryKey, Entry)>,
-    /// The size of each process's table. Growing it waits for an RCU grace period.
-    pub fd_limits: Vec<(i32, RawFd)>,
-}
 
 /// The result of a scan.
 #[derive(Default)]
@@ -283,73 +261,5 @@ impl Table {
                 }
             }
         }
-    }
-
-    /// Returns the table without the processes `pids`.
-    pub fn exclude_processes(&self, pids: &[i32]) -> Self {
-        let (mut descriptions, mut slots, mut epoll_entries) =
-            (self.descriptions.clone(), self.slots.clone(), self.epoll_entries.clone());
-        slots.retain(|key, _| !pids.contains(&key.0));
-        let held: FxHashSet<DescriptionId> = slots.values().map(|slot| slot.id).collect();
-        descriptions.retain(|id, _| held.contains(id));
-        epoll_entries.retain(|_, entry| !pids.contains(&entry.owner.0));
-        Self { descriptions, slots, epoll_entries }
-    }
-
-    /// Returns the update from `self` to `new`.
-    pub fn compare(&self, new: &Self) -> TableUpdate {
-        // The target reaches a description through a descriptor, so one of them must remain.
-        let keeps_slot =
-            |key, slot: &Slot| new.slots.get(key).is_some_and(|other| other.id == slot.id);
-        let mut kept: FxHashSet<DescriptionId> = self
-            .slots
-            .iter()
-            .filter(|(key, slot)| keeps_slot(*key, slot))
-            .map(|(_, slot)| slot.id)
-            .collect();
-        let mut update = TableUpdate::default();
-        for (id, old) in &self.descriptions {
-            let current = new.descriptions.get(id).filter(|current| current.object == old.object);
-            match current.filter(|_| old.object.is_prebuilt() && kept.contains(id)) {
-                Some(current) if current == old => {}
-                Some(current) => update.descriptions.push((*id, current.clone())),
-                None => {
-                    kept.remove(id);
-                    update.removed_descriptions.push(*id);
-                }
-            }
-        }
-        let added = new.descriptions.iter().filter(|(id, _)| !kept.contains(id));
-        update.descriptions.extend(added.map(|(id, description)| (*id, description.clone())));
-
-        let removed = self
-            .slots
-            .iter()
-            .filter(|(key, slot)| !kept.contains(&slot.id) || !keeps_slot(*key, slot));
-        update.removed_slots = removed.map(|(key, _)| *key).collect();
-        let added = new
-            .slots
-            .iter()
-            .filter(|(key, slot)| !kept.contains(&slot.id) || self.slots.get(key) != Some(slot));
-        update.slots = added.map(|(key, slot)| (*key, *slot)).collect();
-
-        let is_changed = |(key, entry): &(&EntryKey, &Entry), other: &Self| {
-            !kept.contains(&key.0)
-                || !kept.contains(&entry.target)
-                || other.epoll_entries.get(key) != Some(entry)
-        };
-        update.removed_entries = self
-            .epoll_entries
-            .iter()
-            .filter(|item| is_changed(item, new))
-            .map(|(key, _)| *key)
-            .collect();
-        update.entries = new
-            .epoll_entries
-            .iter()
-            .filter(|item| is_changed(item, self))
-            .map(|(key, entry)| (*key, *entry))
-            .collect();
-        update
     }
 }

@@ -1,20 +1,20 @@
 //! Applies table updates to the descriptors of the skeleton.
 
+mod connections;
+mod interests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll};
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, inotify};
-use rustix::net::{self, Shutdown};
 use syscalls::Sysno;
 
-use super::epoll::{Entry, EntryKey, read_entries};
 use super::options::apply_options;
 use super::pipes::PipeBuilder;
 use super::table::{Table, TableUpdate};
 use super::tcp::{create_connected, create_unconnected, reset_connection, start_connecting};
-use super::tcp_queues::{ConnectionState, duplicate_relay_socket, refill_output, write_available};
 use super::{Description, DescriptionId, Object, Slot, SlotKey, TcpPeer, reopen_descriptor, unix};
 use crate::engine::batch::{Batch, words};
 use crate::engine::files::FileResolver;
@@ -24,10 +24,7 @@ use crate::engine::skeleton::Skeleton;
 use crate::engine::sys::descriptor::{create_signalfd, set_signal_owner};
 use crate::engine::transfer_socket::MAX_DESCRIPTORS_PER_MESSAGE;
 use crate::events::EventSender;
-use crate::{ClockOffsets, ConnectionKey, ConnectionQueues, TargetEvent};
-
-/// The size of a `struct epoll_event`.
-const EPOLL_EVENT_BYTES: usize = 12;
+use crate::{ClockOffsets, ConnectionKey, TargetEvent};
 
 pub struct RestoreContext<'a> {
     pub program: &'a ProgramState,
@@ -313,110 +310,6 @@ impl DescriptorRestorer {
         };
         configure_object(skeleton, &object, description)?;
         Ok(object)
-    }
-
-    fn add_epoll_entries(
-        &mut self,
-        skeleton: &mut Skeleton,
-        entries: &[(EntryKey, Entry)],
-    ) -> Result<()> {
-        self.table.epoll_entries.extend(entries.iter().copied());
-        let mut batches = skeleton.start_batches();
-        for ((_, fd), entry) in entries {
-            entry.push_add(batches.get(entry.owner.0)?, *fd);
-        }
-        skeleton.run_batches(batches)?;
-        let disarmed = entries.iter().filter(|(_, entry)| entry.is_disarmed());
-        let instances: BTreeMap<DescriptionId, SlotKey> =
-            disarmed.map(|(key, entry)| (key.0, entry.owner)).collect();
-        instances.into_iter().try_for_each(|(id, owner)| self.disarm_entries(skeleton, id, owner))
-    }
-
-    /// Lets the instance's disarmed entries fire. That also consumes the others' events, so those
-    /// are added again.
-    fn disarm_entries(
-        &self,
-        skeleton: &mut Skeleton,
-        id: DescriptionId,
-        (pid, epoll_fd): SlotKey,
-    ) -> Result<()> {
-        let entries = self.table.epoll_entries.range((id, 0)..=(id, RawFd::MAX));
-        let mut batches = skeleton.start_batches();
-        let (batch, count) = (batches.get(pid)?, entries.clone().count());
-        let buffer = batch.store(&vec![0u8; count * EPOLL_EVENT_BYTES][..]);
-        batch.push(Sysno::epoll_wait, words![epoll_fd, buffer, count, 0]);
-        skeleton.run_batches(batches)?;
-
-        let actual: BTreeMap<RawFd, u32> = read_entries(skeleton.get_process(pid)?, epoll_fd)?
-            .iter()
-            .map(|entry| (entry.fd, entry.events))
-            .collect();
-        let mut batches = skeleton.start_batches();
-        for ((_, fd), entry) in entries {
-            let batch = batches.get(entry.owner.0)?;
-            if !entry.is_disarmed() {
-                entry.push_delete(batch, *fd);
-                entry.push_add(batch, *fd);
-            } else if actual.get(fd) != Some(&entry.events) {
-                entry.push_disable(batch, *fd);
-            }
-        }
-        skeleton.run_batches(batches)
-    }
-
-    /// Refills the queues of connections, and returns what the relay has to keep.
-    pub fn restore_connections(
-        &mut self,
-        skeleton: &Skeleton,
-        mut states: Vec<ConnectionState>,
-    ) -> Result<Vec<ConnectionQueues>> {
-        for state in states.iter_mut().filter(|state| !state.input.is_empty()) {
-            write_available(&self.duplicate_peer(skeleton, state.id)?, &mut state.input)?;
-            let is_relayed = self.relay_sockets.contains_key(&state.id);
-            ensure!(
-                is_relayed || state.input.is_empty(),
-                "the unread input of a connection does not fit its buffers"
-            );
-        }
-        let mut queues = Vec::new();
-        for mut state in states {
-            if !state.output.is_empty() {
-                let (socket, peer) =
-                    (self.duplicate(skeleton, state.id)?, self.duplicate_peer(skeleton, state.id)?);
-                state.output = refill_output(&socket, &peer, std::mem::take(&mut state.output))?;
-            }
-            if state.has_shutdown() {
-                state.restore_shutdown(&self.duplicate(skeleton, state.id)?)?;
-            }
-            if let Some(peer) = self.closed_peers.remove(&state.id).filter(|_| state.has_error) {
-                reset_connection(&peer)?;
-            }
-            if state.input.is_empty() && std::mem::take(&mut state.is_input_finished) {
-                net::shutdown(self.duplicate_peer(skeleton, state.id)?, Shutdown::Write)?;
-            }
-            let ConnectionState { id, input, output, is_input_finished, .. } = state;
-            if let Some(&(key, _)) =
-                self.relay_sockets.get(&id).filter(|_| !input.is_empty() || !output.is_empty())
-            {
-                queues.push(ConnectionQueues { key, input, is_input_finished, output });
-            }
-        }
-        Ok(queues)
-    }
-
-    fn duplicate_peer(&self, skeleton: &Skeleton, id: DescriptionId) -> Result<OwnedFd> {
-        match (
-            self.table.descriptions.get(&id).map(|description| &description.object),
-            self.relay_sockets.get(&id),
-        ) {
-            (_, Some((key, fd))) => duplicate_relay_socket(*fd, *key),
-            (Some(Object::TcpConnection { peer: TcpPeer::Program(peer_id), .. }), _) => {
-                self.duplicate(skeleton, *peer_id)
-            }
-            _ => {
-                Ok(self.closed_peers.get(&id).context("a connection is undefined")?.try_clone()?)
-            }
-        }
     }
 }
 

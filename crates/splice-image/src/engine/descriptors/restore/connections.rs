@@ -1,0 +1,72 @@
+//! Refills the queues of TCP connections, and repeats their shutdowns and resets.
+
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, Result, ensure};
+use rustix::net::{self, Shutdown};
+
+use super::DescriptorRestorer;
+use crate::ConnectionQueues;
+use crate::engine::descriptors::tcp::reset_connection;
+use crate::engine::descriptors::tcp_queues::{
+    ConnectionState, duplicate_relay_socket, refill_output, write_available,
+};
+use crate::engine::descriptors::{DescriptionId, Object, TcpPeer};
+use crate::engine::skeleton::Skeleton;
+
+impl DescriptorRestorer {
+    /// Refills the queues of connections, and returns what the relay has to keep.
+    pub fn restore_connections(
+        &mut self,
+        skeleton: &Skeleton,
+        mut states: Vec<ConnectionState>,
+    ) -> Result<Vec<ConnectionQueues>> {
+        for state in states.iter_mut().filter(|state| !state.input.is_empty()) {
+            write_available(&self.duplicate_peer(skeleton, state.id)?, &mut state.input)?;
+            let is_relayed = self.relay_sockets.contains_key(&state.id);
+            ensure!(
+                is_relayed || state.input.is_empty(),
+                "the unread input of a connection does not fit its buffers"
+            );
+        }
+        let mut queues = Vec::new();
+        for mut state in states {
+            if !state.output.is_empty() {
+                let (socket, peer) =
+                    (self.duplicate(skeleton, state.id)?, self.duplicate_peer(skeleton, state.id)?);
+                state.output = refill_output(&socket, &peer, std::mem::take(&mut state.output))?;
+            }
+            if state.has_shutdown() {
+                state.restore_shutdown(&self.duplicate(skeleton, state.id)?)?;
+            }
+            if let Some(peer) = self.closed_peers.remove(&state.id).filter(|_| state.has_error) {
+                reset_connection(&peer)?;
+            }
+            if state.input.is_empty() && std::mem::take(&mut state.is_input_finished) {
+                net::shutdown(self.duplicate_peer(skeleton, state.id)?, Shutdown::Write)?;
+            }
+            let ConnectionState { id, input, output, is_input_finished, .. } = state;
+            if let Some(&(key, _)) =
+                self.relay_sockets.get(&id).filter(|_| !input.is_empty() || !output.is_empty())
+            {
+                queues.push(ConnectionQueues { key, input, is_input_finished, output });
+            }
+        }
+        Ok(queues)
+    }
+
+    fn duplicate_peer(&self, skeleton: &Skeleton, id: DescriptionId) -> Result<OwnedFd> {
+        match (
+            self.table.descriptions.get(&id).map(|description| &description.object),
+            self.relay_sockets.get(&id),
+        ) {
+            (_, Some((key, fd))) => duplicate_relay_socket(*fd, *key),
+            (Some(Object::TcpConnection { peer: TcpPeer::Program(peer_id), .. }), _) => {
+                self.duplicate(skeleton, *peer_id)
+            }
+            _ => {
+                Ok(self.closed_peers.get(&id).context("a connection is undefined")?.try_clone()?)
+            }
+        }
+    }
+}
