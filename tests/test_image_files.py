@@ -146,6 +146,14 @@ def test_temporary_file_never_replaces_one_of_the_target(hosts: SeparateHosts, n
         wait_until(lambda: not list(target_directory.glob(f"{name}-*")), "the cleanup")
 
 
+def test_descriptor_of_read_only_file_stays_writable(hosts: SeparateHosts, name: str) -> None:
+    with hosts.connect_to_new_server(name) as client:
+        client.execute(f"fd = os.open('/tmp/{name}', os.O_WRONLY | os.O_CREAT, 0o400)")
+        hosts.move_service(name)
+        assert client.evaluate("os.write(fd, b'saved'), os.fstat(fd).st_mode & 0o777") == (5, 0o400)
+        assert client.evaluate(f"Path('/tmp/{name}').read_text()") == "saved"
+
+
 def test_existing_file_in_a_temporary_directory_refuses(hosts: SeparateHosts, name: str) -> None:
     write_on_all_hosts(hosts, Path(f"/tmp/{name}"), "first")
     with hosts.connect_to_new_server(name) as client:

@@ -116,6 +116,7 @@ memfd = open(os.memfd_create(''), 'r+b', 0)
 files = [unlinked, linkable, memfd, tempfile.TemporaryFile(buffering=0)]
 for file in files: file.write(bytes(100_001)); os.fchmod(file.fileno(), 0o640)
 views = [mmap.mmap(file.fileno(), 100) for file in files]
+os.fchmod(unlinked.fileno(), 0)  # Gunicorn's workers do this as their heartbeat.
 def describe_file(file):
     content, status = os.pread(file.fileno(), 3, 0), os.fstat(file.fileno())
     return content, file.tell(), status.st_size, status.st_mode, status.st_mtime_ns

@@ -236,7 +236,7 @@ impl Scanner<'_> {
             Kind::Pipe => Object::Pipe(pipes::scan_pipe(file, inode, flags)?),
             Kind::Path(path) => {
                 let link = process.get_path(&format!("fd/{fd}"));
-                let id = self.files.add_open_file(&path, &link, flags)?;
+                let id = self.files.add_open_file(&path, &link, Some((file, flags)))?;
                 Object::File { id, offset: rustix::fs::tell(file).unwrap_or(0) }
             }
             Kind::Socket

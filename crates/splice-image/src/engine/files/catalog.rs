@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -101,7 +102,7 @@ impl<'a> FileCatalog<'a> {
             return self.add_file(FileKey::Temporary(directory_index, id), reference).map(Some);
         }
         let id = self.directory.lock().as_ref().and_then(|it| it.find_file_id(path, inode));
-        let reference = || Ok(FileReference::Local { path: path.into() });
+        let reference = || Ok(FileReference::Moved { path: path.into() });
         id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
     }
 
@@ -131,7 +132,7 @@ impl<'a> FileCatalog<'a> {
                     && (is_deleted(&path) || differing_paths.lock().contains(&path))
                     && std::fs::metadata(&link).is_ok_and(|metadata| metadata.is_file())
                 {
-                    let _ = self.add_open_file(&path, &link, OFlags::RDONLY);
+                    let _ = self.add_open_file(&path, &link, None);
                 }
             }
         }
@@ -232,17 +233,31 @@ impl<'a> FileCatalog<'a> {
 
     pub fn add_executable(&self, process: &Process) -> Result<FileId> {
         let path = process.read_link("exe")?;
-        self.add_open_file(&path, &process.get_path("exe"), OFlags::RDONLY)
+        self.add_open_file(&path, &process.get_path("exe"), None)
     }
 
     /// `link` is the file's link in `/proc`, which opens it whatever `path` names now.
-    pub fn add_open_file(&self, path: &Path, link: &str, flags: OFlags) -> Result<FileId> {
-        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+    /// `descriptor` is a duplicate of the program's, with its flags.
+    pub fn add_open_file(
+        &self,
+        path: &Path,
+        link: &str,
+        descriptor: Option<(&OwnedFd, OFlags)>,
+    ) -> Result<FileId> {
+        let is_writable =
+            descriptor.is_some_and(|(_, flags)| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
         if is_deleted(path) || !is_writable && self.differing_paths.lock().contains(path) {
             let refuse = |error| {
                 Cause::Descriptor(format!("{}, which cannot be read: {error}", path.display()))
             };
-            return self.add_content(path, File::open(link).map_err(refuse)?, is_writable);
+            // A duplicate keeps the program's locks alive, so it serves only if the mode forbids reading.
+            let file = File::open(link).or_else(|error| match descriptor {
+                Some((fd, flags)) if !flags.intersects(OFlags::WRONLY | OFlags::PATH) => {
+                    fd.try_clone().map(File::from)
+                }
+                _ => Err(error),
+            });
+            return self.add_content(path, file.map_err(refuse)?, is_writable);
         }
         let metadata = std::fs::metadata(link)?;
         if let Some(id) = self.add_moved_file(path, metadata.ino())? {

@@ -43,6 +43,8 @@ pub enum FileReference {
     /// A file that no path names on the target, or anonymous shared memory. Its content follows in
     /// other records.
     Unnamed { name: OsString },
+    /// A copy in the working directory.
+    Moved { path: OsString },
     /// A copy in the temporary directory with the index `directory_index`.
     Temporary { path: OsString, directory_index: usize },
     /// The target's own file at the same path, which it creates with `mode` if it has none.

@@ -2,9 +2,9 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ const MAX_MEMFD_NAME_BYTES: usize = 249;
 
 enum ResolvedFile {
     Path(PathBuf),
+    /// A copy of the source's file.
+    Moved(PathBuf),
     /// Its mode and time are set last, because a mode can forbid opening it.
     Unnamed(File, Option<FileAttributes>),
     /// The refusal waits until the file is used: a process that comes and goes may have held it.
@@ -51,11 +53,12 @@ impl FileResolver {
     pub fn add_file(&mut self, reference: FileReference, hashes: &HashCache) -> Result<()> {
         let file = match reference {
             FileReference::Local { path } => ResolvedFile::Path(path.into()),
+            FileReference::Moved { path } => ResolvedFile::Moved(path.into()),
             FileReference::Identical { path, hash } => {
                 self.find_identical_file(path.into(), hash, hashes)
             }
             FileReference::Temporary { path, directory_index } => {
-                ResolvedFile::Path(self.temporary.use_file(directory_index, Path::new(&path))?)
+                ResolvedFile::Moved(self.temporary.use_file(directory_index, Path::new(&path))?)
             }
             FileReference::Disposable { path, mode } => {
                 let own_root = RootDirectory::open(&self.root)?;
@@ -112,6 +115,10 @@ impl FileResolver {
         match self.get_file(id)? {
             ResolvedFile::Path(path) => Ok(self.open_path(path, flags)?.into()),
             ResolvedFile::Unnamed(file, _) => reopen_descriptor(file, flags - OFlags::TMPFILE),
+            ResolvedFile::Moved(path) => match self.open_path(path, flags) {
+                Err(cause) => Ok(self.open_despite_mode(path, flags).map_err(|_| cause)?),
+                Ok(file) => Ok(file.into()),
+            },
             ResolvedFile::Unavailable(cause) => bail!(cause.clone()),
         }
     }
@@ -124,6 +131,16 @@ impl FileResolver {
         let describe =
             |error| Cause::IncompatibleTarget(format!("cannot open {}: {error}", path.display()));
         self.root.open_path(path, flags).map_err(describe)
+    }
+
+    /// A program can write through the descriptor with which it has created a read-only file.
+    fn open_despite_mode(&self, path: &Path, flags: OFlags) -> Result<OwnedFd> {
+        let file = self.root.open_path(path, OFlags::PATH)?;
+        let (link, mode) = (format!("/proc/self/fd/{}", file.as_raw_fd()), file.metadata()?.mode());
+        rustix::fs::chmod(&link, Mode::from_raw_mode(mode) | Mode::RUSR | Mode::WUSR)?;
+        let result = reopen_descriptor(&file, flags);
+        rustix::fs::chmod(&link, Mode::from_raw_mode(mode))?;
+        result
     }
 
     fn find_identical_file(
