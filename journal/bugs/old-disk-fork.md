@@ -31,4 +31,11 @@ The last one is the earlier attempt, and the choice. Waiting costs time and not 
 and a reload ends the wait. A name that resolves to all members does not count as an entry, because such records omit
 members that are down. If the configuration is restored too, only the earlier delay remains.
 
-**Test.** `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`.
+A retest found two costs of that choice. The refusal broke the procedure of release 0.4.0 for adding a second member. So the third
+option came back as the first resort: the node writes the record where it can, and refuses only where it cannot. A node that
+becomes the sole member records that too, so a shrunk or recovered cluster needs no edit of its list either. And a sole member whose entry was a proxy's
+address waited for itself for good, because answers were matched by the advertised address. They are now matched by the dialled one.
+
+**Tests.** `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`,
+`growth_record_exposes_an_old_disk_whose_configuration_lists_no_other_node` and
+`only_member_does_not_wait_for_an_address_that_forwards_to_itself`.

@@ -68,7 +68,7 @@ impl Consensus {
             }
             None => {
                 if members.iter().all(|member| member.name == self.name) {
-                    self.check_growth(peer).await?;
+                    self.record_growth(peer).await?;
                 }
                 self.add_learner(&call.actor, report.member_id, peer).await?
             }

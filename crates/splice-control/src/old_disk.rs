@@ -1,12 +1,18 @@
 //! Recognizes a disk from before the cluster grew, which names none of the members that know better.
 //!
 //! Nothing on such a disk differs from that of a cluster of one node, so the evidence is in the
-//! configuration: a cluster grows only after its sole member's `control_addresses` lists the new
-//! node, and the disk of a sole member starts only after every listed node has answered.
+//! configuration's directory. A sole member keeps a growth record there, which says whether it has
+//! added a second one. Where that directory is read-only, a cluster grows only after its sole member's
+//! `control_addresses` lists the new node, and the disk of a sole member waits for every listed node.
 
-use std::{fs, net::SocketAddr, path::Path};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use splice_api::{ApiError, Problem, ProblemKind, Severity};
 use splice_client::ControlAddresses;
 use splice_identity::write_private_file;
@@ -17,15 +23,26 @@ use crate::{
     error::build_unavailable_error,
     membership::build_refusal,
     probe::{NodeReport, Position},
-    raft::{LogId, Vote},
+    raft::{LogId, MemberId, Vote},
 };
 
 const PLANNED_MEMBERS_FILE: &str = "planned-members.json";
+/// It is beside the intermediate's key, which no node rewrites, and so is kept with the configuration.
+const GROWTH_RECORD_FILE: &str = "growth.json";
+
+/// The sole member `member_id` added `peer` after the entry `last_log_index`, or is still alone.
+#[derive(Serialize, Deserialize)]
+struct GrowthRecord {
+    member_id: MemberId,
+    last_log_index: Option<u64>,
+    peer: Option<Peer>,
+}
 
 /// The `control_addresses` of the configuration file, as of its last reload.
 pub(crate) struct ListedNodes {
     own_addresses: [SocketAddr; 2],
     addresses: Mutex<ControlAddresses>,
+    growth_record_file: PathBuf,
 }
 
 impl ListedNodes {
@@ -33,7 +50,25 @@ impl ListedNodes {
         Self {
             own_addresses: [config.listen_address, config.get_advertised_address()],
             addresses: Mutex::new(config.control_addresses.clone()),
+            growth_record_file: config.intermediate_key_file.with_file_name(GROWTH_RECORD_FILE),
         }
+    }
+
+    fn read_growth_record(&self, member_id: MemberId) -> Option<GrowthRecord> {
+        let record: GrowthRecord =
+            serde_json::from_slice(&fs::read(&self.growth_record_file).ok()?).ok()?;
+        (record.member_id == member_id).then_some(record)
+    }
+
+    fn is_recorded_as_sole_member(&self, member_id: MemberId) -> bool {
+        self.read_growth_record(member_id).is_some_and(|record| record.peer.is_none())
+    }
+
+    /// Returns the second member, if the disk at `position` is from before its addition.
+    pub fn find_later_member(&self, position: &Position) -> Option<Peer> {
+        let record = self.read_growth_record(get_sole_member_id(position)?)?;
+        let last_log_index = position.last_log_id.map(|log_id| log_id.index);
+        record.peer.filter(|_| last_log_index <= record.last_log_index)
     }
 
     pub fn set_addresses(&self, addresses: ControlAddresses) {
@@ -57,18 +92,17 @@ impl ListedNodes {
     }
 
     /// Fails with the reason if the disk of `own` has one member, and a listed node is missing from
-    /// `reports`.
+    /// `answering_addresses`. Those are the dialled ones, since an entry may be a proxy or an alias.
     pub async fn check_sole_member(
         &self,
         own: &NodeReport,
-        reports: &[NodeReport],
+        answering_addresses: &[SocketAddr],
     ) -> Result<(), String> {
-        if own.position.membership.nodes().count() != 1 {
+        if get_sole_member_id(&own.position).is_none_or(|id| self.is_recorded_as_sole_member(id)) {
             return Ok(());
         }
         let mut entries = self.list_other_entries().await;
-        entries
-            .retain(|(_, resolved)| !reports.iter().any(|it| resolved.contains(&it.peer.address)));
+        entries.retain(|(_, resolved)| !resolved.iter().any(|it| answering_addresses.contains(it)));
         let silent_entries: Vec<_> = entries.into_iter().map(|(entry, _)| entry).collect();
         if silent_entries.is_empty() {
             return Ok(());
@@ -79,6 +113,11 @@ impl ListedNodes {
              and reload)"
         ))
     }
+}
+
+fn get_sole_member_id(position: &Position) -> Option<MemberId> {
+    let mut member_ids = position.membership.nodes().map(|(id, _)| *id);
+    member_ids.next().filter(|_| member_ids.next().is_none())
 }
 
 /// Makes the first start from `data_directory` wait for `peers` too. Other starts ignore them.
@@ -103,22 +142,52 @@ pub(crate) fn list_planned_members(data_directory: &Path, position: &Position) -
 }
 
 impl Consensus {
-    /// Refuses the second member `peer`, unless this node would wait for it after a reboot.
-    pub async fn check_growth(&self, Peer { name, address }: &Peer) -> Result<(), ApiError> {
+    fn write_growth_record(&self, peer: Option<Peer>) -> Result<(), splice_identity::Error> {
+        let last_log_index = self.get_raft_metrics().last_log_index;
+        let record = GrowthRecord { member_id: *self.raft.node_id(), last_log_index, peer };
+        let json = serde_json::to_vec(&record).expect("a growth record has no map");
+        write_private_file(&self.listed_nodes.growth_record_file, json)
+    }
+
+    /// Keeps the growth record true when this node becomes the sole member, or stops being it.
+    /// Without a record, `control_addresses` decides.
+    pub fn update_growth_record(&self, other_member: Option<&Peer>) {
+        let is_recorded = self.listed_nodes.is_recorded_as_sole_member(*self.raft.node_id());
+        if is_recorded == other_member.is_some()
+            && let Err(error) = self.write_growth_record(other_member.cloned())
+        {
+            tracing::debug!(%error, "cannot write the growth record");
+        }
+    }
+
+    /// Makes an older disk of this node wait for the second member `peer`, or else refuses it.
+    pub async fn record_growth(&self, peer: &Peer) -> Result<(), ApiError> {
+        let Peer { name, address } = peer;
         let entries = self.listed_nodes.list_other_entries().await;
+        let Err(error) = self.write_growth_record(Some(peer.clone())) else { return Ok(()) };
+        if self.listed_nodes.is_recorded_as_sole_member(*self.raft.node_id()) {
+            return Err(build_refusal(format!(
+                "the only member {:?} cannot record the addition of {name:?} ({error}): make that \
+                 file writable, or delete it",
+                self.name
+            )));
+        }
         if entries.iter().any(|(_, resolved)| resolved.contains(address)) {
             return Ok(());
         }
         Err(build_refusal(format!(
-            "an old disk of the only member {:?} could start a second cluster beside {name:?}: add \
-             \"{address}\" to its control_addresses, and reload it",
+            "an old disk of the only member {:?} could start a second cluster beside {name:?}, and \
+             it cannot record the addition ({error}): add \"{address}\" to its control_addresses, \
+             and reload it",
             self.name
         )))
     }
 
     /// Warns if this node is the only member, and would not start by itself after a reboot.
     pub async fn find_reboot_problem(&self) -> Option<Problem> {
-        if self.list_members().len() > 1 {
+        if self.list_members().len() > 1
+            || self.listed_nodes.is_recorded_as_sole_member(*self.raft.node_id())
+        {
             return None;
         }
         let (entry, _) = self.listed_nodes.list_other_entries().await.into_iter().next()?;

@@ -71,21 +71,27 @@ pub(crate) async fn accept_disk(
     }
 
     let mut addresses = list_addresses(&own.position.membership);
-    let planned_members = list_planned_members(&node.config.data_directory, &own.position);
+    let mut planned_members = list_planned_members(&node.config.data_directory, &own.position);
+    planned_members.extend(node.listed_nodes.find_later_member(&own.position));
     addresses.extend(planned_members.iter().map(|peer| peer.address));
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
         addresses.extend(node.listed_nodes.resolve_addresses().await);
         let probes = addresses.iter().map(|address| probe_node(&node.connector, *address));
-        let reports: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+        let (answering_addresses, reports): (Vec<_>, Vec<_>) = (addresses.iter().copied())
+            .zip(join_all(probes).await)
+            .filter_map(|(address, report)| Some((address, report.ok()?)))
+            .unzip();
         addresses
             .extend(reports.iter().flat_map(|report| list_addresses(&report.position.membership)));
         let bound = match (&database, &mark) {
             (None, _) => Err("the disk is empty".to_owned()),
             (Some(_), Some(_)) => Err("the disk is below the high-water mark".to_owned()),
-            (Some(_), None) => (node.listed_nodes.check_sole_member(&own, &reports).await)
-                .and_then(|()| check_answers(planned_members.iter(), &own, &reports))
-                .and_then(|()| compute_bound(&own, &reports)),
+            (Some(_), None) => {
+                (node.listed_nodes.check_sole_member(&own, &answering_addresses).await)
+                    .and_then(|()| check_answers(planned_members.iter(), &own, &reports))
+                    .and_then(|()| compute_bound(&own, &reports))
+            }
         };
         if !bound.as_ref().is_ok_and(|bound| bound.last_log_id <= own.position.last_log_id) {
             let running =

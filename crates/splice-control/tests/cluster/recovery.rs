@@ -128,9 +128,6 @@ async fn operator_adds_and_removes_members() {
     assert!(error.to_string().contains("leaves no quorum"), "{error}");
 
     cluster.create_node().await.start();
-    // The restart applies the `control_addresses` that list the new node.
-    cluster.nodes[0].kill();
-    cluster.nodes[0].start();
     let node = &cluster.nodes[1];
     wait_until("the refusal", async || node.read_log().contains("an operator must add it")).await;
     let request = AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
@@ -212,7 +209,20 @@ async fn add_member(cluster: &Cluster, index: usize) -> Result<(), Error> {
     cluster.operator.post(path::MEMBERS).json(&request).send_for_bytes().await.map(drop)
 }
 
+/// Makes the growth record unwritable, as under systemd.
+fn block_growth_record(node: &NodeProcess) {
+    let file = node.config.intermediate_key_file.with_file_name("growth.json");
+    let _ = std::fs::remove_file(&file);
+    std::fs::create_dir(file).unwrap();
+}
+
+async fn has_reboot_warning(cluster: &Cluster) -> bool {
+    let status: splice_api::Status = cluster.operator.get(path::STATUS).send().await.unwrap();
+    status.problems.iter().any(|problem| problem.message.starts_with("after a reboot"))
+}
+
 async fn add_two_members(cluster: &mut Cluster) {
+    block_growth_record(&cluster.nodes[0]);
     for _ in 1..3 {
         cluster.create_node().await.start();
     }
@@ -221,6 +231,7 @@ async fn add_two_members(cluster: &mut Cluster) {
     // The restart applies the `control_addresses` that list the new nodes.
     cluster.nodes[0].kill();
     cluster.nodes[0].start();
+    assert!(has_reboot_warning(cluster).await);
     for index in 1..3 {
         add_member(cluster, index).await.unwrap();
     }
@@ -231,12 +242,51 @@ fn list_only_own_address(node: &mut NodeProcess) {
 }
 
 #[tokio::test]
+async fn only_member_does_not_wait_for_an_address_that_forwards_to_itself() {
+    let mut cluster = Cluster::start(1).await;
+    create_service(&cluster.operator, "kept").await.unwrap();
+    let node = &mut cluster.nodes[0];
+    block_growth_record(node);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    node.config.control_addresses = vec![listener.local_addr().unwrap()].into();
+    let address = node.config.listen_address;
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut server = tokio::net::TcpStream::connect(address).await?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    node.kill_and_remove_mark();
+    node.start();
+    assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
+}
+
+#[tokio::test]
 async fn isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins() {
+    restore_isolated_disk(false).await;
+}
+
+#[tokio::test]
+async fn growth_record_exposes_an_old_disk_whose_configuration_lists_no_other_node() {
+    restore_isolated_disk(true).await;
+}
+
+async fn restore_isolated_disk(has_growth_record: bool) {
     let mut cluster = Cluster::start(1).await;
     cluster.nodes[0].kill();
     cluster.nodes[0].save_disk();
     cluster.nodes[0].start();
-    add_two_members(&mut cluster).await;
+    if has_growth_record {
+        for index in 1..3 {
+            cluster.create_node().await.start();
+            add_member(&cluster, index).await.unwrap();
+        }
+        list_only_own_address(&mut cluster.nodes[0]);
+    } else {
+        add_two_members(&mut cluster).await;
+    }
     cluster.nodes[0].kill_and_remove_mark();
     create_service(&cluster.operator, "kept").await.unwrap();
     cluster.isolate_node(Some(0));
@@ -245,7 +295,7 @@ async fn isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins() {
     // The delay of the first election, which would otherwise hide the write, is then 0.6 s.
     founder.config.election_timeout_ms = 100;
     founder.start();
-    wait_until("the wait", async || founder.read_log().contains("has one member")).await;
+    wait_until("the wait", async || founder.read_log().contains("silent members")).await;
     let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
     assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
     cluster.isolate_node(None);
@@ -317,12 +367,9 @@ async fn forced_new_cluster_waits_for_no_planned_member_after_a_reboot() {
     splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
     recover_node(&founder.config, Recovery::ForceNewCluster { backup_file: None }).unwrap();
     founder.start();
-    let status: splice_api::Status = cluster.operator.get(path::STATUS).send().await.unwrap();
-    let is_warning = |it: &splice_api::Problem| it.message.starts_with("after a reboot");
-    assert!(status.problems.iter().any(is_warning), "{:?}", status.problems);
+    wait_until("the growth record", async || !has_reboot_warning(&cluster).await).await;
     let founder = &mut cluster.nodes[0];
     founder.kill_and_remove_mark();
-    list_only_own_address(founder);
     founder.start();
     assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
 }
