@@ -25,7 +25,9 @@ revocations of one name by their times. So the times stay, and an admitted key g
 `splice init` replaces the operator's key at each run, so one revocation of `operator/admin` would have locked the operator out
 at the next run. It therefore admits the new key with the previous one.
 
-One case still trusts the time: a key that a restored cluster accepts before any node has told it of the revocation.
+Two cases still trusted the time: a key that a restored cluster accepted before any node had told it of the revocation, and a
+backup's key of a name that was revoked since. Both are now forgotten when the two meet, and so need an admission. Revoking them
+instead would end a legitimate key that was issued during the recovery for good.
 
 **Tests.** `test_revocation_covers_an_unused_key_from_a_fast_clock` replaces the test above, and revokes with a correct clock.
 `test_new_key_of_a_revoked_name_works_after_its_admission`.

@@ -115,7 +115,7 @@ impl RouteMap {
         adoption.answered_hosts.insert(host);
         adoption.losses.clear();
         if inventory.revocations != Default::default() {
-            self.get_keys_mut().merge_revocations(inventory.revocations);
+            self.adopt_revocations(inventory.revocations);
         }
     }
 

@@ -70,7 +70,7 @@ impl RouteMap {
             }
         }
         if let Some(summary) = &inventory.summary {
-            self.get_keys_mut().merge_revocations(summary.revocations.clone());
+            self.adopt_revocations(summary.revocations.clone());
             self.cluster.adoption.iter_mut().for_each(|it| it.has_revocations = true);
         }
         let Some(lost) = inventory.peer_records.iter().find(|it| it.name == name) else { return };
@@ -131,7 +131,7 @@ impl RouteMap {
             self.admit_users();
         }
         let known = self.keys().copy_revocations();
-        self.get_keys_mut().merge_revocations(inventory.revocations);
+        self.adopt_revocations(inventory.revocations);
         if self.keys().copy_revocations() != known {
             self.publish_revocations();
             self.invalidate_views();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use splice_api::ApiError;
+use splice_api::{ApiError, Revocations};
 use splice_proto::id::ServiceId;
 
 use crate::{KeyRegistry, KeyUse, RouteMap, Topic, state::not_found_error};
@@ -28,6 +28,14 @@ impl RouteMap {
         // A restore learns the admitted keys from the nodes, with the revocations.
         self.publish_revocations();
         Ok(())
+    }
+
+    /// Merges the `revocations` of the lost cluster, which a node has kept.
+    pub(super) fn adopt_revocations(&mut self, revocations: Revocations) {
+        if self.cluster.is_version_5() {
+            self.get_keys_mut().withdraw_unadmitted_keys(&revocations);
+        }
+        self.get_keys_mut().merge_revocations(revocations);
     }
 
     /// `target` is a subject or a key id.

@@ -4,7 +4,7 @@
 //! and keeps its holder only if that holder confirms that it is still active at the same epoch. An
 //! empty map first learns the current holders from the nodes.
 
-use std::collections::btree_map::Entry;
+use std::{collections::btree_map::Entry, sync::Arc};
 
 use splice_api::{
     ApiError, Committed, ErrorCode, HostRegistration, MovePhase, RESTORE_ACTOR, ReshufflePolicy,
@@ -45,6 +45,10 @@ impl RouteMap {
                            or have replicas would restart empty: restore it into an empty cluster, \
                            or use force";
             return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+        if self.cluster.is_version_5() {
+            let own_revocations = self.keys().copy_revocations();
+            Arc::make_mut(&mut backup.keys).withdraw_unadmitted_keys(&own_revocations);
         }
         if self.cluster.is_version_4() {
             self.get_keys_mut().extend_revocations_to_backup(&backup.keys);

@@ -169,6 +169,23 @@ impl KeyRegistry {
         }
     }
 
+    /// Forgets each key that was recorded without knowledge of a revocation of its subject in
+    /// `revocations`. It then needs an admission, as if that revocation had arrived first.
+    pub(crate) fn withdraw_unadmitted_keys(&mut self, revocations: &Revocations) {
+        let Some(exempt_keys) = &revocations.exempt_keys else { return };
+        for (subject, &time_s) in &revocations.min_issue_times_s {
+            if time_s > self.get_min_issue_time_s(subject)
+                && let Some(key_ids) = self.active.get_mut(subject)
+            {
+                // `merge_revocations` revokes those that admit to an earlier issue time.
+                key_ids.retain(|key_id| {
+                    exempt_keys.contains_key(key_id)
+                        || self.issue_times_s.get(key_id).is_none_or(|&it| it < time_s)
+                });
+            }
+        }
+    }
+
     pub(crate) fn merge_revocations(&mut self, revocations: Revocations) {
         for (subject, time_s) in revocations.min_issue_times_s {
             if let Some(exempt_keys) = &revocations.exempt_keys
@@ -271,6 +288,7 @@ mod tests {
             });
             keys.merge_backup(&backup);
             assert!(keys.check_key(&build_key("unused", 15)).is_err());
+            assert_eq!(keys.get_min_issue_time_s("operator/a"), 20);
         }
     }
 }

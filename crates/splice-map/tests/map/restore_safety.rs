@@ -3,7 +3,7 @@
 use splice_api::*;
 use splice_map::{Command, KeyUse, Reply};
 
-use crate::{fleet::*, restore::*, rollouts::build_rollout};
+use crate::{fleet::*, lost_cluster::LostCluster, restore::*, rollouts::build_rollout};
 
 fn run_restore(fleet: &mut Fleet, backup: &[u8], force: bool) -> RestoreResult {
     let backup = backup.to_vec();
@@ -150,6 +150,53 @@ fn revocation_and_end_of_a_match_outlast_the_loss_of_all_control_disks() {
         assert!(fleet.map.keys().check_key(&key).is_err());
         assert_eq!(fleet.map.list_services().len(), 1);
     }
+}
+
+/// Returns a key of `operator/a` that claims to be issued long after any revocation.
+fn build_fast_clock_key(key_id: &str) -> KeyUse {
+    KeyUse { subject: "operator/a".into(), key_id: key_id.into(), issued_at_s: u64::MAX }
+}
+
+fn revoke_name(fleet: &mut Fleet) {
+    let (target, min_issue_time_s) = ("operator/a".into(), Some(10));
+    fleet.apply(Command::RevokeKeys { target, kept_key_id: None, min_issue_time_s }).unwrap();
+}
+
+fn admit_key(fleet: &mut Fleet, KeyUse { subject, key_id, .. }: KeyUse) {
+    fleet.apply(Command::AdmitKey { subject, key_id }).unwrap();
+}
+
+#[test]
+fn key_that_is_used_before_the_revocations_arrive_needs_an_admission() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    let [early, admitted] = ["early", "admitted"].map(build_fast_clock_key);
+    revoke_name(&mut fleet);
+    admit_key(&mut fleet, admitted.clone());
+    let inventory = build_inventory(&fleet, *INVENTORY_VERSIONS.last().unwrap());
+    LostCluster::start_restore(&mut fleet, &backup);
+    for key in [&early, &admitted] {
+        fleet.apply(Command::RecordKey(key.clone())).unwrap();
+    }
+    send_inventory(&mut fleet, "g0", inventory.clone());
+    assert!(fleet.map.keys().check_key(&early).is_err());
+    assert_eq!(fleet.map.keys().check_key(&admitted), Ok(true));
+
+    // A second copy of the same revocations undoes no admission.
+    admit_key(&mut fleet, early.clone());
+    send_inventory(&mut fleet, "g1", inventory);
+    assert_eq!(fleet.map.keys().check_key(&early), Ok(true));
+}
+
+#[test]
+fn backup_admits_no_key_of_a_name_that_was_revoked_later() {
+    let (mut fleet, key) = (Fleet::with_service(), build_fast_clock_key("1"));
+    fleet.apply(Command::RecordKey(key.clone())).unwrap();
+    let backup = fleet.map.encode_snapshot();
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    revoke_name(&mut fleet);
+    fleet.apply(Command::Restore { backup }).unwrap();
+    assert!(fleet.map.keys().check_key(&key).is_err());
 }
 
 #[test]
