@@ -43,7 +43,12 @@ now commits all three as batched measurements. A blocker costs a write when it s
 changes. It expires after 10 s without a report, because the report of its end is sent once.
 
 Replicating every reset count was rejected: clients reset all the time, so an idle cluster would write each second for each
-gateway. A gateway that fails together with the leader therefore still has no count.
+gateway. A gateway that fails together with the leader therefore has no count. At first it had no record either, although one machine
+often runs both. A new leader now records each gateway that falls silent or restarts before its first report, without a number.
+
+Moving the stalls into the map caused two faults. A stall that lacks the freeze was stored before the source had reported that
+freeze, and read 5 µs in place of 705. It now waits for that report. And two fields had left the messages between control nodes, so
+the dashboard answered 500 on every follower whose leader was of the other release.
 
 ## The close log
 
@@ -53,7 +58,8 @@ the holder and `move_id` from the last grant. They are now logged together only 
 
 The new frame changed the simulator's schedules. No promise failed, but 2,000 seeds then had 18 fences of a live holder in place of
 22, below the coverage floor of 21. The next 8,000 seeds had 97 with the frame and 111 without, which is within the noise of such
-counts. A floor that close to its mean fails for about one change in seven, so that event is now counted over 4,000 seeds.
+counts. A floor that close to its mean fails for about one change in seven. Counting over 4,000 seeds halved the floor, and was
+undone. A tenth of the seeds now end with a round that cuts a holder's host off amid random faults, which gives 156 in 2,000 seeds.
 
 ## Addresses without agents
 

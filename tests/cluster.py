@@ -156,14 +156,18 @@ class Cluster:
         return sum(gateway.read_gateway_metric(name) for gateway in self.gateways)
 
     def call_api(
-        self, path: str, method: str = "GET", headers: dict[str, str] | None = None
+        self,
+        path: str,
+        method: str = "GET",
+        headers: dict[str, str] | None = None,
+        node: Node | None = None,
     ) -> str:
         """Return the body of a request to a control node, made with the operator's key."""
         directory = Path(self.operator_config).parent
         context = ssl.create_default_context(cafile=directory / "ca.pem")
         context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
         handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-        url = f"https://{self.control_nodes[0].ip}:7400{path}"
+        url = f"https://{(node or self.control_nodes[0]).ip}:7400{path}"
         request = urllib.request.Request(url, headers=headers or {}, method=method)
         with urllib.request.build_opener(*handlers).open(request, timeout=30) as response:
             return str(response.read().decode())

@@ -8,6 +8,7 @@ import socket
 from pathlib import Path
 from typing import Any
 
+import pytest
 from playwright.sync_api import Browser, expect
 
 from cluster import Cluster, wait_until
@@ -138,6 +139,27 @@ def test_forced_takeover_and_restart_show_in_every_record(
         expect(page.locator("#losses .bad")).to_have_text(["restart", "forced takeover"])
         expect(page.locator("#operations")).to_contain_text("state lost")
         expect(page.locator("#completed-moves")).to_contain_text("state and clients")
+
+
+@pytest.mark.parametrize("is_restart_immediate", [False, True])
+def test_gateway_that_fails_with_the_leader_is_audited(
+    isolated_cluster: Cluster, is_restart_immediate: bool
+) -> None:
+    cluster = isolated_cluster
+    client = connect_to_new_service(cluster, "ledger")
+    client.verify_request()
+    leader, gateway = cluster.get_leader(), cluster.gateways[0]
+
+    def wait_for_audit(text: str) -> None:
+        wait_until(lambda: text in cluster.run_command("audit").stdout, text)
+
+    leader.kill()
+    gateway.kill()
+    if not is_restart_immediate:
+        wait_for_audit("gateway-1 is silent, so its clients of unknown number are presumed lost")
+    cluster.restart_node(gateway)
+    wait_for_audit("gateway-1 has restarted, and has lost clients of unknown number")
+    assert "gateway-2 has restarted" not in cluster.run_command("audit").stdout
 
 
 def test_dashboard_shows_a_failover_a_cancellation_and_the_previous_position(

@@ -215,3 +215,20 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
         asyncio.run(run_steps_under_load(cluster, ledgers, steps))
     for ledger in ledgers:
         assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
+
+
+def test_dashboard_works_on_each_control_node_of_a_mixed_cluster(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--gateways=1", "--hosts=1", binary=PREVIOUS_BINARY) as cluster:
+        leader = cluster.get_leader()
+        first, second = (node for node in cluster.control_nodes if node is not leader)
+
+        def read_overviews() -> None:
+            for node in cluster.control_nodes:
+                assert "measurements" in cluster.call_api("/dashboard/overview", node=node)
+
+        upgrade_node(cluster, first)
+        read_overviews()
+        upgrade_node(cluster, second)
+        # The old node now follows a new leader.
+        restart_node(cluster, leader, should_erase_disk=True)
+        read_overviews()

@@ -21,6 +21,9 @@ const ACTOR: &str = "scheduler";
 /// A host for the fence command, with the instances whose exit its power-off proves.
 type PowerOff = (String, Vec<InstanceId>);
 
+/// A map that lacks more log entries is still being replayed, so its gateways may be long gone.
+const MAX_CURRENT_MAP_LAG: u64 = 64;
+
 impl Consensus {
     /// Runs a new scheduler in each term that this node leads, and for each change of `configs`.
     /// It knows no heartbeats, and counts
@@ -50,7 +53,12 @@ impl Consensus {
 
     async fn replace_scheduler(&self, config: &SchedulerConfig) {
         let now_ms = self.leader_state.clock.get_time_ms();
-        let scheduler = Scheduler::new(config.clone(), now_ms, rand::random());
+        let mut scheduler = Scheduler::new(config.clone(), now_ms, rand::random());
+        let raft = self.get_raft_metrics();
+        let applied_index = raft.last_applied.map(|log_id| log_id.index + MAX_CURRENT_MAP_LAG);
+        if applied_index >= raft.last_log_index {
+            scheduler.expect_gateway_reports(&*self.replica.map.read().await);
+        }
         *self.leader_state.scheduler.lock().await = Some(scheduler);
     }
 

@@ -33,6 +33,9 @@ pub(crate) struct MeasurementQuery {
     pub service: Option<String>,
     /// The services whose load is needed, in order.
     pub listed_services: Vec<String>,
+    /// A leader of release 0.4.0 requires this list.
+    #[serde(skip_deserializing)]
+    pub targets: [(); 0],
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,6 +47,9 @@ pub(crate) struct Measurements {
     pub resets_complete_since_ms: Option<u64>,
     /// By gateway.
     pub connection_counts: BTreeMap<String, u64>,
+    /// A follower of release 0.4.0 requires this list. The stalls are now in the map.
+    #[serde(skip_deserializing)]
+    pub gateway_stalls_us: [(); 0],
 }
 
 impl Consensus {
@@ -141,6 +147,7 @@ impl Consensus {
                 connection_counts: service_id
                     .map(|id| scheduler.count_connections(id))
                     .unwrap_or_default(),
+                gateway_stalls_us: [],
             }
         })
         .await

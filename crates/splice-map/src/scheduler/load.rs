@@ -68,6 +68,8 @@ pub(super) struct LoadTable {
     cpu_usages: FxHashMap<ServiceId, CpuUsage>,
     /// Oldest first.
     losses: VecDeque<TrackedLoss>,
+    /// The gateways that ran at this leader's first plan, and have not reported to it since.
+    unreported_gateways: Option<BTreeMap<String, Incarnation>>,
     pub weights: WeightCache,
 }
 
@@ -99,8 +101,18 @@ impl LoadTable {
         self.weights = WeightCache::new(map, self);
     }
 
+    /// Notes the running gateways at its first call.
+    pub fn expect_gateway_reports(&mut self, map: &RouteMap) {
+        self.unreported_gateways.get_or_insert_with(|| {
+            iter_running_gateways(map)
+                .filter(|it| !self.gateways.contains_key(&it.peer.name))
+                .map(|it| (it.peer.name.clone(), it.peer.incarnation))
+                .collect()
+        });
+    }
+
     /// Takes over the losses that earlier leaders have stored, and notes which of its own are stored.
-    pub fn synchronize_losses(&mut self, map: &RouteMap, now_ms: u64) {
+    fn synchronize_losses(&mut self, map: &RouteMap, now_ms: u64) {
         for stored in map.cluster.losses.gateways.iter().rev().take(MAX_GATEWAY_LOSSES) {
             match self.losses.iter_mut().find(|it| it.loss.is_same_event(stored)) {
                 Some(own) => {
@@ -146,7 +158,28 @@ impl LoadTable {
             at_ms,
             connection_counts: counts.filter(|&(_, count)| count > 0).collect(),
             is_settled: false,
+            is_count_unknown: false,
         };
+        self.push_loss(loss);
+    }
+
+    /// Records the loss of `gateway`, if it has never reported to this leader.
+    fn record_unreported_loss(&mut self, gateway: &str, at_ms: u64) {
+        let incarnation = self.unreported_gateways.as_mut().and_then(|it| it.remove(gateway));
+        let is_open = |it: &TrackedLoss| it.loss.gateway == gateway && !it.loss.is_settled;
+        if incarnation.is_some() && !self.losses.iter().any(is_open) {
+            self.push_loss(GatewayLoss {
+                gateway: gateway.to_owned(),
+                incarnation,
+                at_ms,
+                connection_counts: BTreeMap::new(),
+                is_settled: false,
+                is_count_unknown: true,
+            });
+        }
+    }
+
+    fn push_loss(&mut self, loss: GatewayLoss) {
         self.losses.push_back(TrackedLoss { loss, is_stored: false });
         self.losses.drain(..self.losses.len().saturating_sub(MAX_GATEWAY_LOSSES));
     }
@@ -163,8 +196,11 @@ impl LoadTable {
             (loss.is_settled, *is_stored) = (true, false);
             // A process that has kept running reports the ends of its connections itself.
             loss.connection_counts.retain(|_, _| loss.incarnation != incarnation);
+            loss.is_count_unknown &= loss.incarnation != incarnation;
             for sample in &report.services {
                 let kept_count = sample.connection_count.saturating_sub(sample.arrival_count);
+                // Only an upgrade in place passes connections to the next process.
+                loss.is_count_unknown &= kept_count == 0;
                 (loss.connection_counts.entry(sample.service_id))
                     .and_modify(|count| *count = count.saturating_sub(kept_count));
             }
@@ -173,7 +209,32 @@ impl LoadTable {
     }
 }
 
+fn iter_running_gateways(map: &RouteMap) -> impl Iterator<Item = &crate::state::GatewayRecord> {
+    map.cluster.iter_gateways().map(|(_, gateway)| gateway).filter(|gateway| !gateway.is_stopped)
+}
+
 impl Scheduler {
+    /// Notes the gateways of `map` before the first plan, which a restarted one may overtake.
+    pub fn expect_gateway_reports(&mut self, map: &RouteMap) {
+        self.loads.expect_gateway_reports(map);
+    }
+
+    /// Takes over the stored losses, and adds those of gateways that failed with the last leader.
+    pub(super) fn update_gateway_losses(&mut self, map: &RouteMap, now_ms: u64) {
+        self.loads.synchronize_losses(map, now_ms);
+        let Some(unreported) = &mut self.loads.unreported_gateways else { return };
+        unreported.retain(|name, _| map.cluster.get_gateway(name).is_ok_and(|it| !it.1.is_stopped));
+        if unreported.is_empty() || now_ms < self.started_at_ms + REPORT_TIMEOUT_MS {
+            return;
+        }
+        let observation = self.observe(map, now_ms);
+        let silent: Vec<_> =
+            iter_running_gateways(map).filter(|it| !observation.is_gateway_live(it)).collect();
+        for gateway in silent {
+            self.loads.record_unreported_loss(&gateway.peer.name, now_ms);
+        }
+    }
+
     /// Returns the measured load of every service, ordered by name.
     pub fn list_service_loads(&self, map: &RouteMap, now_ms: u64) -> Vec<ServiceLoad> {
         let observation = self.observe(map, now_ms);
@@ -255,6 +316,14 @@ impl Scheduler {
             && let Some(traffic) = self.loads.gateways.remove(name)
         {
             self.loads.record_loss(name.to_owned(), &traffic, now_ms);
+        }
+        if let Some(unreported) = &mut self.loads.unreported_gateways
+            && incarnation.is_some()
+        {
+            match unreported.get(name).is_some_and(|&old| Some(old) < incarnation) {
+                true => self.loads.record_unreported_loss(name, now_ms),
+                false => _ = unreported.remove(name),
+            }
         }
         self.loads.settle_loss(name, report, incarnation);
         let gateway = self.loads.gateways.entry(name.to_owned()).or_default();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use splice_proto::id::InstanceId;
 
 use super::{Observation, Scheduler, poll_timer};
-use crate::{Decision, Measurement, StallSample};
+use crate::{Decision, Measurement, RouteMap, StallSample};
 
 /// A blocked instance reports at least every 2.5 s. Its single report of the end may be lost.
 const BLOCKER_TIMEOUT_MS: u64 = 10_000;
@@ -47,9 +47,13 @@ impl PendingMeasurements {
         if !self.stalls.is_empty()
             && poll_timer(&mut self.stalls_sent_at_ms, STALL_BATCH_INTERVAL_MS, observation.now_ms)
         {
-            let samples =
-                self.stalls.split_off(self.stalls.len().saturating_sub(MAX_STALL_BATCH_COUNT));
-            decisions.push(Decision::Record(Measurement::Stalls(samples)));
+            let samples: Vec<_> = (self.stalls)
+                .extract_if(.., |sample| !is_freeze_pending(observation.map, sample))
+                .take(MAX_STALL_BATCH_COUNT)
+                .collect();
+            if !samples.is_empty() {
+                decisions.push(Decision::Record(Measurement::Stalls(samples)));
+            }
         }
     }
 
@@ -83,4 +87,15 @@ impl PendingMeasurements {
         };
         std::mem::take(&mut self.blockers).into_iter().filter_map(find_change).collect()
     }
+}
+
+/// Returns whether `sample` lacks a freeze that its move's source may still report.
+fn is_freeze_pending(map: &RouteMap, sample: &StallSample) -> bool {
+    !sample.includes_freeze
+        && map.find_instance(sample.instance_id).is_some_and(|(service, _)| {
+            service.moves.iter().any(|record| {
+                record.status.statistics.is_none()
+                    && record.target().is_some_and(|target| target.epoch == sample.epoch)
+            })
+        })
 }

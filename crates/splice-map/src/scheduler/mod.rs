@@ -212,11 +212,12 @@ impl Scheduler {
             self.monitors = Monitors::default();
         }
         self.planned_at_ms = now_ms;
+        self.loads.expect_gateway_reports(map);
         let should_check_liveness =
             poll_timer(&mut self.liveness_checked_at_ms, LIVENESS_INTERVAL_MS, now_ms);
         if should_check_liveness {
             self.heartbeats.synchronize(map, now_ms);
-            self.loads.synchronize_losses(map, now_ms);
+            self.update_gateway_losses(map, now_ms);
         }
         let scan_interval_ms =
             MIN_QUEUE_SCAN_INTERVAL_MS.max(map.index.moves.len() as u64 / SCANNED_MOVES_PER_MS);

@@ -52,6 +52,8 @@ pub struct GatewayLoss {
     pub connection_counts: BTreeMap<ServiceId, u64>,
     /// The gateway has reported again, and the connections that it still had are subtracted.
     pub is_settled: bool,
+    /// Only an earlier leader had its reports, so `connection_counts` is empty.
+    pub is_count_unknown: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -71,6 +73,10 @@ impl LossKind {
 impl GatewayLoss {
     pub fn is_same_event(&self, other: &Self) -> bool {
         (self.at_ms, &self.gateway) == (other.at_ms, &other.gateway)
+    }
+
+    fn has_clients(&self) -> bool {
+        self.is_count_unknown || !self.connection_counts.is_empty()
     }
 
     pub fn is_expired(&self, now_ms: u64) -> bool {
@@ -133,14 +139,16 @@ impl Cluster {
         if previous.is_some_and(|it| it.is_settled || *it == loss) {
             return;
         }
-        let has_presumed_loss = previous.is_some_and(|it| !it.connection_counts.is_empty());
+        let has_presumed_loss = previous.is_some_and(GatewayLoss::has_clients);
         let (name, count) = (&loss.gateway, loss.connection_counts.values().sum::<u64>());
-        if count > 0 {
+        if loss.has_clients() {
+            let clients = match loss.is_count_unknown {
+                true => "clients of unknown number".to_owned(),
+                false => format!("{count} clients"),
+            };
             let description = match loss.is_settled {
-                true => format!("gateway {name} has restarted, and has lost {count} clients"),
-                false => {
-                    format!("gateway {name} is silent, so its {count} clients are presumed lost")
-                }
+                true => format!("gateway {name} has restarted, and has lost {clients}"),
+                false => format!("gateway {name} is silent, so its {clients} are presumed lost"),
             };
             self.record_loss(LossKind::GatewayLost, name, description);
         } else if has_presumed_loss {

@@ -1,7 +1,7 @@
 //! Holders that refuse a move while they run.
 
 use splice_api::*;
-use splice_map::Command;
+use splice_map::{Command, StallSample};
 
 use crate::fleet::*;
 
@@ -183,4 +183,43 @@ fn refusal_of_a_target_is_shown_until_a_move_succeeds() {
     let record = fleet.get_move(move_id);
     assert_eq!((record.outcome, record.is_state_lost), (Some(MoveOutcome::Completed), false));
     assert_eq!(list_refusal_flags(&mut fleet), [false; 3]);
+}
+
+#[test]
+fn freeze_is_added_only_to_stalls_that_lack_it() {
+    // The move's record is with its service until the source has exited, and then in the history.
+    for is_finished in [false, true] {
+        let mut fleet = Fleet::with_service();
+        let (holder_id, grant) = fleet.grant_move();
+        let statistics = HandoverStatistics { stall_us: 700, ..Default::default() };
+        let (instance_id, epoch) = (grant.target.instance_id, grant.target.epoch);
+        fleet.report(holder_id, InstanceReport::Released { epoch, statistics });
+        if is_finished {
+            fleet.run_until_idle();
+        }
+        for (stall_us, includes_freeze, expected_us) in
+            [(5, false, 705), (703, true, 705), (710, true, 710), (20, false, 720)]
+        {
+            let sample =
+                StallSample { instance_id, epoch, stall_us, includes_freeze, silence_us: None };
+            fleet.scheduler.record_stall(sample);
+            fleet.tick_for(1_000);
+            assert_eq!(fleet.get_move(grant.move_id).gateway_stall_us, Some(expected_us));
+        }
+    }
+}
+
+#[test]
+fn stall_that_arrives_before_the_report_of_the_release_includes_the_freeze() {
+    let mut fleet = Fleet::with_service();
+    let (holder_id, grant) = fleet.grant_move();
+    let (instance_id, epoch) = (grant.target.instance_id, grant.target.epoch);
+    let sample =
+        StallSample { instance_id, epoch, stall_us: 5, includes_freeze: false, silence_us: None };
+    fleet.scheduler.record_stall(sample);
+    fleet.tick_for(1_000);
+    let statistics = HandoverStatistics { stall_us: 700, ..Default::default() };
+    fleet.report(holder_id, InstanceReport::Released { epoch, statistics });
+    fleet.run_for(1_000);
+    assert_eq!(fleet.get_move(grant.move_id).gateway_stall_us, Some(705));
 }

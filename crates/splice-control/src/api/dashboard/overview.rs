@@ -75,6 +75,7 @@ async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, Ap
     let request = DiagnosticRequest::Measure(MeasurementQuery {
         service,
         listed_services: overview.services.iter().map(|service| service.name.clone()).collect(),
+        targets: [],
     });
     let measurements = Json::from_text(consensus.call_diagnostics(&request).await?).decode()?;
     Ok(Overview { measurements, ..overview })
