@@ -365,6 +365,9 @@ async fn forced_new_cluster_waits_for_no_planned_member_after_a_reboot() {
     let peers: Vec<_> = cluster.nodes.iter().map(|node| node.peer.clone()).collect();
     let founder = &mut cluster.nodes[0];
     splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
+    // `add_two_members` has blocked the growth record.
+    std::fs::remove_dir(founder.config.intermediate_key_file.with_file_name("growth.json"))
+        .unwrap();
     recover_node(&founder.config, Recovery::ForceNewCluster { backup_file: None }).unwrap();
     founder.start();
     wait_until("the growth record", async || !has_reboot_warning(&cluster).await).await;
