@@ -16,6 +16,8 @@ BUGS = tomllib.loads((DIRECTORY / "symptoms.toml").read_text())
 LIMITS = tomllib.loads((DIRECTORY / "limits.toml").read_text())
 SCRIPTS = BUGS | LIMITS
 FIRST_PORT, PORTS_PER_SCRIPT = 12_000, 300
+# Some symptoms depend on timing, so one run without the symptom proves no fix.
+REQUIRED_PASS_COUNT = 5
 # The script stops its cluster on SIGINT.
 TIMEOUT_COMMAND = ["timeout", "--signal=INT", "--kill-after=20", "600"]
 
@@ -49,7 +51,8 @@ def run_script(script: Path, arguments: list[str], symptom: str, base_port: int)
 def run_listed_script(name: str) -> None:
     entry, base_port = SCRIPTS[name], FIRST_PORT + PORTS_PER_SCRIPT * list(SCRIPTS).index(name)
     script = DIRECTORY / f"scripts/{name}.py"
-    run_script(script, entry.get("arguments", []), entry["symptom"], base_port)
+    for _ in range(REQUIRED_PASS_COUNT):
+        run_script(script, entry.get("arguments", []), entry["symptom"], base_port)
 
 
 @pytest.mark.known_bug
