@@ -60,6 +60,7 @@ class Bank(Service):
     async def discard_balance(self) -> None:
         """Change the state, and never restore it."""
         self.balance -= 1000
+        is_blocked()
         await asyncio.Event().wait()
 
     async def handle_timer(self, key: int) -> None:

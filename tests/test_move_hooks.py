@@ -167,3 +167,11 @@ def test_forced_move_does_not_wait_for_the_input_that_it_withholds(bank: Bank) -
         take_turns()
     assert move.result().returncode == 0
     assert bank.longest_stall_s < MAX_STALL_S
+
+
+def test_forced_move_reports_the_timer_handler_that_it_interrupts(bank: Bank) -> None:
+    bank.start_service("hung_timer")
+    client = bank.connect_client()
+    bank.deposit_amount(client, 1)
+    bank.wait_until_blocked()
+    assert "1 handlers or holds are interrupted" in bank.start_move("--force").result().stdout

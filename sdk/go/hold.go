@@ -103,6 +103,7 @@ func (i *instance) interruptHolds(m *move) {
 			if interrupted[h] = true; h.interrupt != nil {
 				h.interrupt()
 			} else {
+				i.output.writeFrame(frame.Interrupt, 0)
 				i.releaseHold(h)
 			}
 		}

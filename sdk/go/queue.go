@@ -109,6 +109,8 @@ func (i *instance) interruptHandler(owner *task) {
 		i.recordCommand(frame.Interrupt, q.key.id)
 		i.endConnectionOpen(ConnectionID(q.key.id))
 		i.output.writeFrame(frame.Interrupt, q.key.id)
+	} else {
+		i.output.writeFrame(frame.Interrupt, 0)
 	}
 	if q.owner == owner {
 		if !q.key.isTimer {

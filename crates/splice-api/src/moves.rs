@@ -101,6 +101,8 @@ pub struct HandoverStatistics {
     pub connection_count: u64,
     /// Clients that the source closed, because they blocked this forced attempt.
     pub reset_connection_count: u64,
+    /// Handlers and holds without an open stream that the forced move interrupted, in all attempts.
+    pub interrupted_work_count: u64,
 }
 
 /// The record of a move or readdress.
@@ -153,14 +155,24 @@ pub struct Move {
 impl Move {
     /// Returns what the forced move has lost, if anything.
     pub fn describe_loss(&self) -> Option<String> {
-        match (self.is_state_lost, self.reset_connection_count) {
-            (true, _) => Some(format!(
-                "its state is lost and its clients are reset: {}",
-                self.reason.as_deref().unwrap_or_default()
-            )),
-            (false, 0) => None,
-            (false, count) => Some(format!("{count} clients that blocked the move are reset")),
+        if self.is_state_lost {
+            let reason = self.reason.as_deref().unwrap_or_default();
+            return Some(format!("its state is lost and its clients are reset: {reason}"));
         }
+        let count = self.reset_connection_count;
+        let resets =
+            (count > 0).then(|| format!("{count} clients that blocked the move are reset"));
+        resets.into_iter().chain(self.describe_interrupted_work()).reduce(|a, b| a + "; " + &b)
+    }
+
+    /// Returns what the forced move has interrupted without closing a client, if anything.
+    pub fn describe_interrupted_work(&self) -> Option<String> {
+        let count = self.statistics?.interrupted_work_count;
+        (count > 0).then(|| {
+            format!(
+                "{count} handlers or holds are interrupted, and their changes may be incomplete"
+            )
+        })
     }
 }
 

@@ -25,7 +25,11 @@ export class Holds {
   isInHandler = false;
   #entries = new Set<HoldEntry>();
 
-  constructor(private readonly handleIdle: () => void) {}
+  constructor(
+    private readonly handleIdle: () => void,
+    /** Tells the sidecar that a forced move has abandoned work that has no client. */
+    readonly reportAbandonedWork: () => void,
+  ) {}
 
   get count(): number {
     return this.#entries.size;
@@ -65,7 +69,7 @@ export class Holds {
   abandonHolds(time: number, entries = [...this.#entries]): void {
     for (const entry of entries.filter(({ startTime }) => startTime <= time)) {
       console.warn(`a forced move abandons ${entry.description}`);
-      entry.interruptWork?.();
+      (entry.interruptWork ?? this.reportAbandonedWork)();
       entry.release();
     }
   }

@@ -250,6 +250,7 @@ export class Scheduler {
     const acquireHold = () =>
       this.state.holds.acquireHold(description, () => {
         if (key > 0) this.context.interrupt(id);
+        else this.state.holds.reportAbandonedWork();
         // The queue releases this hold once it is empty or suspended.
         hold = acquireHold();
         queue.abandonHandler();

@@ -2,7 +2,7 @@
 
 import { ClosedInput } from "./closed-input.js";
 import { FrameWriter } from "./codec.js";
-import { DEFAULT_TIMEOUTS } from "./frames.js";
+import { Command, DEFAULT_TIMEOUTS } from "./frames.js";
 import { Holds } from "./holds.js";
 import type { RequestHandler } from "./request-handler.js";
 import type { Subscription } from "./subscription.js";
@@ -25,7 +25,10 @@ export class InstanceState {
   replicaDirtyParts?: Set<number>;
   /** Commands and `markDirty` calls while inactive. Each is evidence of a state change. */
   inactiveOperationCount = 0;
-  readonly holds = new Holds(() => this.#wakeWaiters());
+  readonly holds = new Holds(
+    () => this.#wakeWaiters(),
+    () => this.getCommandWriter().writeFrame(Command.Interrupt, 0),
+  );
   readonly closedInput = new ClosedInput();
   /** The open streams whose client has sent `STOP_SENDING`, as far as `Writable` has reported it. */
   readonly stoppedStreams = new Set<number>();

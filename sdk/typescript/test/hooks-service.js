@@ -30,7 +30,7 @@ async function waitForTurns(signal) {
 
 async function discardBalance() {
   balance -= 1000;
-  await new Promise(() => {});
+  await waitUntilUnblocked();
 }
 
 await serve((context) => ({

@@ -28,6 +28,8 @@ pub(crate) struct Blockers {
     pub(crate) is_target_refusal: bool,
     /// The streams that `interrupt_stream` has ended since the last report of an attempt.
     pub(crate) interrupted_count: u64,
+    /// The calls of `interrupt_stream` without an open stream, since the last release.
+    pub(crate) interrupted_work_count: u64,
     pub(crate) is_move_forced: bool,
     pub(crate) is_move_protected: bool,
     /// The service has called `extend_prepare` since the source last checked its progress.
@@ -60,8 +62,10 @@ impl Context {
 
     /// Ends a stream that blocks a forced move, so that its client knows to retry. A WebSocket gets
     /// status 1012, and an unanswered request status 503. Any other stream is reset.
+    /// If `stream` is not open, or is 0, the move only reports that it has interrupted some work.
     pub fn interrupt_stream(&mut self, stream: StreamId) {
         let Some((state, tunnel)) = self.find_stream(stream) else {
+            self.blockers.interrupted_work_count += u64::from(self.blockers.is_move_forced);
             return self.abort_by_number(stream.0, AbortReason::Service(0));
         };
         // A stream that the service has finished loses nothing.

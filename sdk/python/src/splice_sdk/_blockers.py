@@ -38,8 +38,16 @@ async def end_background_holds(state: InstanceState, holds: set[Hold]) -> None:
     while holds & state.holds.keys() and monotonic() < deadline:
         await asyncio.sleep(POLL_INTERVAL_S)
     for hold in holds & state.holds.keys():
-        logger.warning("a forced move interrupts %s", hold.cause)
-        (hold.interrupt or hold.release)()
+        interrupt_hold(state, hold)
+
+
+def interrupt_hold(state: InstanceState, hold: Hold) -> None:
+    logger.warning("a forced move interrupts %s", hold.cause)
+    if hold.interrupt:
+        hold.interrupt()
+    else:
+        state.send_command(encode_frame(Command.INTERRUPT, 0))
+        hold.release()
 
 
 async def interrupt_holds(state: InstanceState, start_time: float) -> None:
@@ -54,9 +62,8 @@ async def interrupt_holds(state: InstanceState, start_time: float) -> None:
         holds = [hold for hold in holds if hold not in interrupted]
         blocking_holds = [hold for hold in holds if hold.blocks_others]
         for hold in blocking_holds or holds:
-            logger.warning("a forced move interrupts %s", hold.cause)
             interrupted.add(hold)
-            (hold.interrupt or hold.release)()
+            interrupt_hold(state, hold)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CLEANUP_WAIT_S):
                 await wait_until_idle(state)

@@ -204,7 +204,7 @@ class Scheduler:
             return  # The queue waits for that handler, which has its own hold.
         if key > 0:
             self.closed_ids.add(key)
-            self._state.send_command(encode_frame(Command.INTERRUPT, key))
+        self._state.send_command(encode_frame(Command.INTERRUPT, max(key, 0)))
         queue.is_interrupted = True
         queue.task.cancel()
 

@@ -57,6 +57,8 @@ define_layouts! {
         connection_count: u64,
         #[serde(with = "As::<Since5>")]
         reset_connection_count: u64,
+        #[serde(with = "As::<Since5>")]
+        interrupted_work_count: u64,
     }
 
     struct Move {
