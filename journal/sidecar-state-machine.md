@@ -81,6 +81,9 @@ If a handler ends in that instant by coincidence, the pause begins early and int
 makes that rare: a service with many slow handlers always has progress. A service with a freeze hook gets no such test,
 because the hook is the declared way to end these waits.
 
+**Cost.** In a service with one handler that waited for input and two that slept for 3 s, a forced move closed all three clients. Waiting
+for the remaining handlers would bring back the stall of 5 s whenever one of them waits for an idle client.
+
 ## Wrong guesses
 
 - `early_pongs.rs` was expected to go. It serves the input quotas at a checkpoint, and has nothing to do with request ids.
