@@ -36,7 +36,16 @@ def install_file(hosts: SeparateHosts, host: str, path: Path, content: bytes) ->
 
 
 def compile_library(directory: Path, step: int) -> bytes:
-    command = ["gcc", "-shared", "-fPIC", f"-DSTEP={step}", "-xc", "-", "-o", directory / "library"]
+    command = [
+        "gcc",
+        "-shared",
+        "-fPIC",
+        f"-DSTEP={step}",
+        "-xc",
+        "-",
+        "-o",
+        str(directory / "library"),
+    ]
     subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
     return (directory / "library").read_bytes()
 
