@@ -83,6 +83,8 @@ def describe_process() -> str:
     lines.append(f"robust list {robust_list[:]}")
     lines.append(f"membarrier {libc.syscall(324, 512, 0, 0)} ioprio {libc.syscall(252, 1, 0)}")
     lines.append(f"break {libc.syscall(12, 0) == libc.sbrk(0)}")
+    with contextlib.suppress(OSError), open("/proc/loadavg") as file:
+        lines.append(f"last pid {file.read().split()[-1]}")
     for fd in range(3, 256):
         with contextlib.suppress(OSError):
             lines += [f"descriptor {fd} {line}" for line in describe_descriptor(fd)]
