@@ -252,12 +252,6 @@ def case_all_descriptors_in_use() -> Case:
 
 
 def case_files_and_locks() -> Case:
-    import sqlite3
-
-    database = sqlite3.connect("data.db", isolation_level=None)
-    database.executescript(
-        "pragma journal_mode=wal; create table t(v); begin; insert into t values(7)"
-    )
     names = "flock", "posix", "description"
     files = [os.open(name, os.O_RDWR | os.O_CREAT | os.O_APPEND) for name in names]
     os.write(files[1], bytes(PAGE))
@@ -280,8 +274,19 @@ def case_files_and_locks() -> Case:
     assert wait_for_status(fork_child(take_locks)) == 0
     mapping[0] = ord("M")
     assert os.pread(files[1], 6, 0) == b"Mapped"
-    database.execute("commit")
-    assert sqlite3.connect("data.db").execute("select v from t").fetchall() == [(7,)]
+
+
+def case_closed_and_in_memory_sqlite_databases() -> Case:
+    import sqlite3
+
+    memory, stored = sqlite3.connect(":memory:"), sqlite3.connect("data.db")
+    stored.executescript("pragma journal_mode=wal; create table t(v); insert into t values(7)")
+    stored.backup(memory)
+    stored.close()
+    yield
+    for database in memory, sqlite3.connect("data.db"):
+        database.executescript("insert into t values(8)")
+        assert database.execute("select v from t").fetchall() == [(7,), (8,)]
 
 
 def case_epoll_modes() -> Case:

@@ -10,6 +10,7 @@ pub mod options;
 mod pipes;
 pub mod restore;
 pub mod scan;
+mod sqlite;
 pub mod support;
 pub mod table;
 mod tcp;

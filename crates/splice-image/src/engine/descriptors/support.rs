@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use rustix::fs::{OFlags, SealFlags, major, minor};
 
+use super::sqlite::is_sqlite_database;
 use crate::Cause;
 use crate::engine::files::{MAX_CONTENT_BYTES, PathClass, WriteLog, check_path_exists, is_deleted};
 use crate::engine::process::{Fields, Process};
@@ -95,6 +96,9 @@ pub fn classify_descriptor(
             match check_file(&path, metadata, &read_information()?, write_log.classify_path(&path))?
             {
                 Some(description) => description,
+                None if is_sqlite_database(&path, &process.get_path(&name), metadata) => {
+                    format!("{} open in SQLite, which relies on its inode number", path.display())
+                }
                 None => return Ok(Kind::Path(path)),
             }
         }
