@@ -31,6 +31,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The working directory of a process image](image-working-directory.md)
 - [The files that a process image writes outside its working directory](image-host-files.md)
 - [Moving a process image to a patched host](image-patched-hosts.md)
+- [A moved file has another inode number, so an open SQLite database refuses](image-inode-numbers.md)
 
 ## Gateways
 

@@ -35,6 +35,7 @@ Only a restored process needs it, and only for files that were open at a move.
 
 ## What remains
 
-A database is recognized by its header, or by its extension while it is empty. An encrypted one, or an empty one with another name, is not.
+A database is recognized by its header, by its WAL index, or by its extension while it is empty. Outside WAL mode, an encrypted one or an
+empty one with another name is missed, and its writes fail after a move.
 Other programs that compare inode numbers see a replaced file: a log follower reads it again, for example.
 Closed and in-memory databases move.

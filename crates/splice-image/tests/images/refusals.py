@@ -65,6 +65,16 @@ def refusal_of_open_sqlite_database() -> Refusal:
     yield "/rows open in SQLite"
 
 
+def refusal_of_sqlite_log_without_database_header() -> Refusal:
+    import sqlite3
+
+    database = sqlite3.connect("encrypted")
+    database.executescript("pragma journal_mode=wal; create table t(v)")
+    with open("encrypted", "r+b") as file:
+        file.write(os.urandom(16))
+    yield "/encrypted-shm open in SQLite"
+
+
 def refusal_of_empty_sqlite_database() -> Refusal:
     import sqlite3
 
