@@ -297,4 +297,7 @@ pub struct InstanceView {
     /// The holder's host shuts down or reaches no gateway, so its replica must not prevent a move.
     #[serde(default)]
     pub is_holder_departing: bool,
+    /// The address to which this replica changes, until it reports `ReplicaAddressSettled`.
+    #[serde(default)]
+    pub next_address: Option<AssignedAddress>,
 }

@@ -145,6 +145,7 @@ impl RouteMap {
                 min_redirect_epoch: None,
                 accepts_termination_deadline: false,
                 is_holder_departing: false,
+                next_address: None,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -183,6 +184,7 @@ impl RouteMap {
             min_redirect_epoch: self.cluster.is_version_4().then_some(service.redirects.min_epoch),
             accepts_termination_deadline: self.cluster.is_version_5(),
             is_holder_departing: service.is_holder_departing(),
+            next_address: instance.get_next_address(),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

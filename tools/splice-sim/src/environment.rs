@@ -37,6 +37,9 @@ pub struct Options {
     /// With `--move-faults`: leave the failed host its connections to control instead.
     #[arg(long = "isolated-hosts", requires = "has_move_faults")]
     pub has_isolated_hosts: bool,
+    /// Time each host failure from a change of a replica's address, instead of from a move.
+    #[arg(long = "replica-readdresses", requires = "has_move_faults")]
+    pub has_replica_readdresses: bool,
     /// Also run reshuffles, rollouts and rollbacks.
     #[arg(long = "operations")]
     pub has_operations: bool,

@@ -16,6 +16,7 @@ mod loss_oracle;
 mod move_faults;
 mod network;
 mod operations;
+mod replica_readdresses;
 mod routes;
 mod world;
 
@@ -185,6 +186,19 @@ mod tests {
             "moves without a fault",
         ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn host_failure_during_a_replicas_readdress_costs_no_state() {
+        let options = Options { has_replicas: true, has_move_faults: true, ..Options::default() };
+        let options = Options { has_replica_readdresses: true, ..options };
+        let coverage = run_seeds(0..50, options).expect("seed failed");
+        for name in [
+            "host failures while a replica has two addresses",
+            "host failures after a replica's readdress",
+        ] {
+            assert!(coverage.get(name) > Some(&10), "too few {name}: {coverage:?}");
         }
     }
 

@@ -40,6 +40,9 @@ impl World {
 
     /// Runs one or two moves up to a random step, and returns the host of a random instance.
     pub fn advance_move_randomly(&mut self, service: &Service, mode: MoveMode) -> String {
+        if self.environment.options.has_replica_readdresses {
+            return self.advance_replica_readdress(service);
+        }
         let host_index = self.environment.draw_index(2 * self.agents.len());
         let to = self
             .agents

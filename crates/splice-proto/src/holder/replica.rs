@@ -1,6 +1,6 @@
 //! The holder's part of a replica's checkpoints, and the copy of the tunnels that a replica keeps.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Instant};
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -39,6 +39,11 @@ impl<T> Holder<T> {
     /// Makes this target a replica. Evidence of release then only sets [`Self::is_promoted`].
     pub fn become_replica(&mut self) {
         self.promotion = Some(Promotion::Awaited);
+    }
+
+    /// Records the new address of a replica, whose epoch stays the same, and returns the old one.
+    pub fn replace_private_address(&mut self, address: SocketAddr) -> SocketAddr {
+        std::mem::replace(&mut self.placement.private_address, address)
     }
 
     /// Returns whether this replica must restore its last checkpoint, and then activate.

@@ -34,7 +34,7 @@ pub trait Driver {
     /// Returns a socket that carries bytes only once it has authenticated `target`.
     fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
 
-    /// Like [`Self::connect_target`], for the socket of `Instance::replica_socket_mut`.
+    /// Like [`Self::connect_target`], for the connection that carries checkpoints.
     fn connect_replica(&mut self, replica: &Placement) -> io::Result<Self::Socket> {
         self.connect_target(replica)
     }

@@ -8,26 +8,25 @@ const KIND_BITS: u32 = 3;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum EventSource {
     Link(LinkId),
-    Channel,
+    /// A connection to another instance, with a key that no other one gets.
+    Channel(u64),
     Service(u32),
     Handshake(u64),
     Listener,
     Waker,
     Probes,
-    ReplicaChannel,
 }
 
 impl From<EventSource> for Token {
     fn from(source: EventSource) -> Self {
         let (kind, number) = match source {
             EventSource::Link(link) => (0, link.0),
-            EventSource::Channel => (1, 0),
+            EventSource::Channel(key) => (1, key),
             EventSource::Service(key) => (2, key.into()),
             EventSource::Handshake(key) => (3, key),
             EventSource::Listener => (4, 0),
             EventSource::Waker => (5, 0),
             EventSource::Probes => (6, 0),
-            EventSource::ReplicaChannel => (7, 0),
         };
         Self((number as usize) << KIND_BITS | kind)
     }
@@ -38,12 +37,11 @@ impl From<Token> for EventSource {
         let number = (token >> KIND_BITS) as u64;
         match token % (1 << KIND_BITS) {
             0 => Self::Link(LinkId(number)),
-            1 => Self::Channel,
+            1 => Self::Channel(number),
             2 => Self::Service(number as u32),
             3 => Self::Handshake(number),
             4 => Self::Listener,
             6 => Self::Probes,
-            7 => Self::ReplicaChannel,
             _ => Self::Waker,
         }
     }
