@@ -2,14 +2,10 @@
 
 Found by an independent tester of the operator's tools, a model. The replica was the same after four intervals.
 
-**Cause.** A readdress keeps the replica, which has one address for its life.
+**Cause.** A readdress keeps the replica, which had one address for its life.
 
 **Failed attempt.** A readdress by the policy released the replica. That [lost state](policy-releases-irreplaceable-replica.md), and was undone.
 
-**Why it stays open.** Starting the next replica first would remove that loss, but not all. A holder replicates to one replica, and control can promote only
-that one. So it must drop the old replica, which opens the holder's gate, before the new one gets its first checkpoint. Until that is stored, clients see state
-that exists once, in every interval, and for longer if the copy fails. A move has no such gap, because its target has its own replica. Closing the gap needs a
-second replication stream, or a replica that binds a second address, and both change the protocols. An unchanged address loses no state, and
-a policy with `--mode move` changes both addresses.
+**Fix.** The replica [binds a second address](../replica-readdress.md), and the holder moves its connection there.
 
-**Test.** `tests/known_bugs/scripts/policy_keeps_replica_address.py`, which is expected to fail.
+**Test.** `test_policy_changes_the_address_of_a_replica_that_stays_in_sync`.

@@ -8,6 +8,6 @@ Also, a target that failed or hung on the replica's host was assumed to need a l
 
 **Fix.** That change is undone, because the earlier bug loses no state. No readdress, and no move of the policy, releases a replica for a failed start.
 
-**Cost.** A replica keeps its address until its service moves. On two hosts, the policy only readdresses a program that cannot start beside its replica.
+**Cost.** A replica kept its address until it [could bind a second one](../replica-readdress.md). On two hosts, the policy only readdresses a program that cannot start beside its replica.
 
 **Test.** `policy_keeps_a_replica_while_no_other_instance_can_start`.

@@ -1,4 +1,4 @@
-"""A policy that only readdresses also changes the replica's address, and never costs the replica."""
+"""A policy that readdresses also changes the address of a replica, which stays in sync."""
 
 import os
 import random
