@@ -112,6 +112,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Probes between a holder and its replica](replica-liveness.md)
 - [Replicas on a congested network](replica-congestion.md)
 - [A move never costs a replica](move-protection.md)
+- [A replica changes its address](replica-readdress.md)
 - [Recovering without an operator](unattended-recovery.md)
 - [Powering off a host that died with a gateway](fence-command.md)
 - [Adopting live holders after a restore](restore-adoption.md)
