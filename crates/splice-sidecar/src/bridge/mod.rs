@@ -490,6 +490,8 @@ impl Service for Bridge {
     fn snapshot(&mut self) -> Result<Vec<u8>> {
         let mut snapshot = mem::take(&mut self.snapshot);
         self.unhandled_events = self.answers.append_trailer(&mut snapshot)?;
+        // The answers that waited for a replica's checkpoint precede the events that did.
+        self.send_answers();
         Ok(snapshot)
     }
 
