@@ -175,3 +175,5 @@ def test_forced_move_reports_the_timer_handler_that_it_interrupts(bank: Bank) ->
     bank.deposit_amount(client, 1)
     bank.wait_until_blocked()
     assert "1 handlers or holds are interrupted" in bank.start_move("--force").result().stdout
+    expected = f"of service {bank.name}, 1 handlers or holds are interrupted"
+    wait_until(lambda: expected in bank.cluster.run_command("audit").stdout, "the audit record")

@@ -25,7 +25,7 @@ pub enum LossKind {
     Restart,
     /// A forced move could not carry the state.
     ForcedTakeover,
-    /// A forced move closed the clients that blocked it, and kept the state.
+    /// A forced move closed the clients or interrupted the work that blocked it, and kept the state.
     ForcedResets,
     /// A gateway crashed or fell silent with clients.
     GatewayLost,
@@ -119,6 +119,10 @@ impl Cluster {
                 "reset {reset_connection_count} clients of service {service}, which blocked the \
                  forced move {move_id}"
             );
+            self.record_loss(LossKind::ForcedResets, service, description);
+        }
+        if let Some(work) = status.describe_interrupted_work() {
+            let description = format!("in the forced move {move_id} of service {service}, {work}");
             self.record_loss(LossKind::ForcedResets, service, description);
         }
         if let Some(reason) = status.describe_loss()
