@@ -4,6 +4,8 @@ import contextlib
 import os
 import signal
 import socket
+import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,6 +14,7 @@ import pytest
 from build_clients import SERVICE_COUNT, SERVICE_SOURCE, Rooms
 from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
 from forwarded_server import (
+    SYSTEM_PYTHON,
     EvaluatingClient,
     build_evaluating_command,
     create_tcp_service,
@@ -33,7 +36,9 @@ class DeclaredRooms(Rooms):
         wait_until(lambda: self.list_copies("*.json"), "the copy of the program")
 
     def get_command(self) -> list[str]:
-        return [f"--env=SPLICE_PROGRAM_DIRECTORY={self.script.parent}", *super().get_command()]
+        # An unprivileged agent may not reach the interpreter of the tests.
+        command = [SYSTEM_PYTHON if it == sys.executable else it for it in super().get_command()]
+        return [f"--env=SPLICE_PROGRAM_DIRECTORY={self.script.parent}", *command]
 
     def install_build(self, build: str) -> None:
         (self.script.parent / "assets/build").write_text(build)
@@ -123,6 +128,19 @@ def test_update_applies_at_once_to_a_withheld_service(rooms: Rooms, tmp_path: Pa
     rooms.install_build("fixed")
     cluster.run_command("service", "update", canary, *rooms.get_command())
     assert query_new_client(cluster, canary) == "fixed"
+
+
+def test_declaring_its_directory_starts_no_failed_program(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "program"
+    directory.mkdir()
+    with contextlib.ExitStack() as stack:
+        canary = fail_trial(Rooms(cluster, directory / "room.py", stack))[0]
+        wait_for_withheld_start(cluster, canary)
+        variable = f"--set-env=SPLICE_PROGRAM_DIRECTORY={directory}"
+        cluster.run_command("service", "update", canary, variable)
+        # Control tries a start each second.
+        time.sleep(4)
+        assert not cluster.get_holder(canary)
 
 
 @pytest.mark.parametrize("is_confined", [False, True])

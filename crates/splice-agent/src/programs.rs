@@ -118,7 +118,11 @@ impl ProgramDigests {
         let tree = (declared_path.as_ref().map(read_tree).transpose())
             .with_context(|| format!("cannot use {PROGRAM_DIRECTORY_VARIABLE}"))?;
         let tree_checksum = tree.as_ref().map_or(0, |tree| tree.checksum);
-        let mut digest = self.hash_files(&files).wrapping_add(tree_checksum).max(1);
+        let mut digest = self.hash_files(&files).max(1);
+        // Declaring the directory of a failed program does not make it another program.
+        if !assignment.failed_program_digests.contains(&digest) {
+            digest = digest.wrapping_add(tree_checksum).max(1);
+        }
         let is_known = |digest| {
             assignment.program_digest == Some(digest)
                 || assignment.failed_program_digests.contains(&digest)
