@@ -107,6 +107,9 @@ def allocate_service_name(hosts: SeparateHosts) -> Iterator[str]:
         create_public_directory(hosts.translate_path(agent.name, hosts.disk_path / service_name))
     yield service_name
     hosts.cluster.run_command("service", "delete", service_name, check=False)
+    # A server that exits removes its temporary files, whose names the next test's may have too.
+    directories = [Path(agent.data_directory, "instances") for agent in hosts.cluster.agents]
+    wait_until(lambda: not any(any(it.iterdir()) for it in directories), "the instances' exits")
 
 
 def create_public_directory(path: Path) -> None:
