@@ -88,9 +88,9 @@ BUGS = [
     Bug(
         "use a stale service key",
         "splice-gateway-core/src/worker/mod.rs",
-        "keys.find(|&key| self.backends[key].is_multiplexed == is_multiplexed)",
+        "keys.find(|&key| self.backends[key].class == class)",
         """let stale_key = keys.clone().rfind(|&key| !self.backends.contains_key(key));
-        let is_match = |backend: &Backend<L>| backend.is_multiplexed == is_multiplexed;
+        let is_match = |backend: &Backend<L>| backend.class == class;
         keys.find(|&key| self.backends.get(key).is_some_and(is_match)).or(stale_key)""",
         "P2",
     ),

@@ -69,7 +69,7 @@ pub struct PublicSocket {
 
 impl From<&ListenUrl> for PublicSocket {
     fn from(url: &ListenUrl) -> Self {
-        Self { is_udp: url.scheme.is_multiplexed(), address: url.get_address() }
+        Self { is_udp: url.scheme.has_udp_port(), address: url.get_address() }
     }
 }
 

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use splice_api::Scheme;
 use splice_proto::{
     frame::{AbortReason, StreamKind},
     id::{Epoch, LinkId, MoveId},
@@ -30,11 +31,28 @@ const MIN_QUIET_DURATION: Duration = Duration::from_millis(100);
 const INPUT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_DELAYED_LEN: u64 = 4 << 10;
 
+/// The clients that one backend carries. Those of different classes share no tunnel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BackendClass {
+    Tcp,
+    /// They stay in this process in an upgrade.
+    Quic,
+}
+
+impl BackendClass {
+    pub(crate) fn from_scheme(scheme: Scheme) -> Self {
+        if scheme.is_quic() { Self::Quic } else { Self::Tcp }
+    }
+
+    /// Returns whether an upgrade transfers such a backend to the successor.
+    pub(crate) fn is_transferable(self) -> bool {
+        self != Self::Quic
+    }
+}
+
 pub(crate) struct Backend<L> {
     pub(crate) service: Arc<Service>,
-    /// It carries QUIC clients. They stay in this process in an upgrade, so they share no tunnel
-    /// with the others.
-    pub(crate) is_multiplexed: bool,
+    pub(crate) class: BackendClass,
     pub(crate) upstream: Upstream<L>,
     /// The tunnels that were lost. See `TunnelKey`.
     pub(crate) reset_count: u32,
@@ -113,13 +131,13 @@ impl<L> LinkOutput<'_, L> {
 impl<L: Copy> Backend<L> {
     pub(crate) fn new(
         service: Arc<Service>,
-        is_multiplexed: bool,
+        class: BackendClass,
         upstream: Upstream<L>,
         now: Instant,
     ) -> Self {
         Self {
             service,
-            is_multiplexed,
+            class,
             upstream,
             reset_count: 0,
             links: Vec::new(),

@@ -209,7 +209,7 @@ impl Directory {
         let Destination { scheme, address, name, offered_alpn, path, .. } = &*destination;
         let (alpn, root) =
             (Vec::from_iter(offered_alpn.iter().map(Box::as_ref)), RoutePath::default());
-        let dial = self.build_dial(scheme.is_multiplexed(), *address, name, alpn.as_slice());
+        let dial = self.build_dial(scheme.has_udp_port(), *address, name, alpn.as_slice());
         let owner = entries.urls.find(&dial, *scheme, path.as_ref().unwrap_or(&root));
         let service = owner.ok_or(Miss::NoUrl)?.and_then(|id| entries.services.get(&id));
         Ok(Match { service: service.ok_or(Miss::OwnerPending)?.clone() })

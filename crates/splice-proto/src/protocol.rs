@@ -27,14 +27,24 @@ impl Protocol {
         self.into()
     }
 
-    /// Returns whether a connection is QUIC, and so carries substreams and datagrams instead of bytes.
-    pub fn is_multiplexed(self) -> bool {
+    /// Returns whether a connection is QUIC, and so may open substreams.
+    pub fn is_quic(self) -> bool {
         matches!(self, Self::Quic | Self::WebTransport)
+    }
+
+    /// Returns whether the port of a listen URL is a UDP port.
+    pub fn has_udp_port(self) -> bool {
+        self.is_quic()
+    }
+
+    /// Returns whether a connection carries datagrams, and no bytes of its own.
+    pub fn has_datagrams(self) -> bool {
+        self.is_quic()
     }
 
     /// Returns whether clients send a TLS ClientHello.
     pub fn is_encrypted(self) -> bool {
-        !matches!(self, Self::Tcp | Self::Ws)
+        matches!(self, Self::Tls | Self::Wss) || self.is_quic()
     }
 
     /// Returns whether clients start with an HTTP request, which names a host and a path.

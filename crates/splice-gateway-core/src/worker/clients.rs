@@ -17,6 +17,7 @@ use splice_proto::{
 use super::WorkerCore;
 use crate::{
     action::{Action, ClientEvent, Observation},
+    backend::BackendClass,
     close::{CloseReason, CloseRecord},
     final_input::{FinalInputBudget, FinalInputCharge},
     key::{ClientKey, ServiceKey, StreamKey, TunnelKey},
@@ -77,7 +78,7 @@ impl<L: Copy> WorkerCore<L> {
         service: Option<&Arc<Service>>,
         create_leg: impl FnOnce(ClientKey) -> L,
     ) -> ClientKey {
-        service.and_then(|service| self.follow_service(service, scheme.is_multiplexed()));
+        service.and_then(|service| self.follow_service(service, BackendClass::from_scheme(scheme)));
         let key = self.clients.insert_with_key(|key| Client {
             leg: create_leg(key),
             phase: Phase::Handshaking,
@@ -108,7 +109,8 @@ impl<L: Copy> WorkerCore<L> {
             return;
         };
         client.service = Some(service.clone());
-        let Some(service) = self.follow_service(service, info.protocol.is_multiplexed()) else {
+        let Some(service) = self.follow_service(service, BackendClass::from_scheme(info.protocol))
+        else {
             return self.fail_client(key, AbortReason::ServiceDeleted.into());
         };
         self.clients[key].phase = Phase::Waiting(service, info, stamp);
@@ -191,10 +193,9 @@ impl<L: Copy> WorkerCore<L> {
     pub fn close_client(&mut self, key: ClientKey, reason: CloseReason, detail: Option<String>) {
         self.set_client_timer(key, None);
         let Some(client) = self.clients.remove(key) else { return };
-        let service = client
-            .service
-            .as_ref()
-            .and_then(|service| self.find_backend_key(service.id, client.scheme.is_multiplexed()));
+        let service = client.service.as_ref().and_then(|service| {
+            self.find_backend_key(service.id, BackendClass::from_scheme(client.scheme))
+        });
         let backend = service.and_then(|key| self.backends.get(key));
         let mut record = Box::new(CloseRecord {
             service: client.service,
@@ -314,7 +315,7 @@ impl<L: Copy> WorkerCore<L> {
         }
         let is_overdue = deadline.is_some_and(|deadline| deadline <= self.now);
         let can_stall = is_overdue && self.has_established_clients(service);
-        let is_request = stamp.path.is_some() && !self.backends[service].is_multiplexed;
+        let is_request = stamp.path.is_some() && self.backends[service].class == BackendClass::Tcp;
         // A request in the tunnel may have reached the service, so it can no longer get status 504.
         let needs_answer = is_request
             && self.backends[service].is_holder_quiet(self.now)

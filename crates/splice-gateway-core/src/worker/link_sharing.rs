@@ -8,6 +8,7 @@ use super::{
     WorkerCore,
     links::{Link, LinkUser},
 };
+use crate::backend::BackendClass;
 use crate::{
     action::Action,
     key::{LinkKey, ServiceKey},
@@ -81,7 +82,8 @@ impl<L: Copy> WorkerCore<L> {
 
     /// Moves QUIC backends that have dialled their own link to that of their TCP backend.
     pub(super) fn merge_links(&mut self) {
-        let backends = self.backends.iter().filter(|(_, backend)| backend.is_multiplexed);
+        let backends =
+            self.backends.iter().filter(|(_, backend)| backend.class == BackendClass::Quic);
         let users = backends.filter_map(|(service, backend)| {
             let &[(id, key)] = &backend.links[..] else { return None };
             let link = Some(&self.links[key]).filter(|link| link.iter_users().count() == 1)?;

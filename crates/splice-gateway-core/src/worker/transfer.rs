@@ -25,7 +25,7 @@ use super::{
     links::{Link, LinkUser},
 };
 use crate::{
-    backend::Backend,
+    backend::{Backend, BackendClass},
     key::{ClientKey, LinkKey, ServiceKey, StreamKey, TunnelKey},
     service::Service,
 };
@@ -80,7 +80,8 @@ impl<L: Copy> WorkerCore<L> {
             self.run_upstream_actions(key);
         }
         let users = self.links.values().filter(|it| !it.is_exclusive()).flat_map(Link::iter_users);
-        let users: Vec<_> = users.filter(|it| !self.backends[it.service].is_multiplexed).collect();
+        let users: Vec<_> =
+            users.filter(|it| self.backends[it.service].class.is_transferable()).collect();
         users.into_iter().for_each(|user| self.redial_user(user));
     }
 
@@ -127,7 +128,12 @@ impl<L: Copy> WorkerCore<L> {
     ) -> Result<ImportedBackend, CheckpointError> {
         let (settings, pools) = (self.settings.tunnel.clone(), self.map.private_networks.clone());
         let upstream = Upstream::import_state(state.upstream, settings, pools, self.now)?;
-        let key = self.insert_backend(Backend::new(service.clone(), false, upstream, self.now));
+        let key = self.insert_backend(Backend::new(
+            service.clone(),
+            BackendClass::Tcp,
+            upstream,
+            self.now,
+        ));
         *service.last_holder_input.lock() =
             state.time_since_holder_input.and_then(|duration| self.now.checked_sub(duration));
         let (backend, mut links) = (&mut self.backends[key], Vec::new());
@@ -157,7 +163,9 @@ impl<L: Copy> WorkerCore<L> {
         let is_waiting = |key: &ClientKey| {
             matches!(self.clients.get(*key), Some(Client { phase: Phase::Waiting(..), .. }))
         };
-        for (key, backend) in self.backends.iter().filter(|(_, backend)| !backend.is_multiplexed) {
+        for (key, backend) in
+            self.backends.iter().filter(|(_, backend)| backend.class.is_transferable())
+        {
             let find_link = |(id, _)| {
                 backend.links.iter().find(|link| link.0 == id).expect("each link was dialled").1
             };

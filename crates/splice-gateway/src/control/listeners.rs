@@ -281,7 +281,7 @@ impl Listeners {
             .map(|address| SocketKey {
                 address,
                 port: address.port(),
-                is_udp: url.scheme.is_multiplexed(),
+                is_udp: url.scheme.has_udp_port(),
             })
             .collect()
     }

@@ -159,7 +159,7 @@ impl Client<'_> {
     fn may_match(&self, url: &ListenUrl) -> bool {
         let (address, own_address) = (self.info.public_address, url.get_address());
         let path = self.path.filter(|_| url.scheme == self.info.protocol);
-        url.scheme.is_multiplexed() == self.info.protocol.is_multiplexed()
+        url.scheme.has_udp_port() == self.info.protocol.has_udp_port()
             && own_address.port() == address.port()
             && url.overlaps_ip(address.ip().to_canonical())
             && url.covers_name(self.name.as_str())

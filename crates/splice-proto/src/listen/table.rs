@@ -203,7 +203,7 @@ impl<V: Ord> ListenTable<V> {
 }
 
 fn get_port(url: &ListenUrl) -> Port {
-    (url.scheme.is_multiplexed(), url.address.port())
+    (url.scheme.has_udp_port(), url.address.port())
 }
 
 fn edit_name<V>(

@@ -161,7 +161,7 @@ impl Client {
             Some(alpn) => self.alpn.iter().position(|&offered| offered == alpn)?,
         };
         let segments: Vec<_> = url.path.as_str().split('/').skip(1).collect();
-        let is_match = url.scheme.is_multiplexed() == self.is_udp
+        let is_match = url.scheme.has_udp_port() == self.is_udp
             && (is_exact_ip || is_own_ip)
             && self.segments.starts_with(&segments);
         is_match.then_some((is_exact_ip, name_score, Reverse(alpn_index), segments.len()))

@@ -156,7 +156,7 @@ impl ListenUrl {
     }
 
     pub(super) fn overlaps_address(&self, other: &Self) -> bool {
-        self.scheme.is_multiplexed() == other.scheme.is_multiplexed()
+        self.scheme.has_udp_port() == other.scheme.has_udp_port()
             && self.address.port() == other.address.port()
             && self.overlaps_ip(other.get_address().ip())
     }

@@ -55,7 +55,7 @@ pub(super) struct Directions {
 impl Directions {
     pub fn new(kind: &StreamKind, is_opener: bool) -> Self {
         let (is_bidirectional, has_bytes) = match kind {
-            StreamKind::Connection(info) => (true, !info.protocol.is_multiplexed()),
+            StreamKind::Connection(info) => (true, !info.protocol.has_datagrams()),
             StreamKind::Substream { is_bidirectional, .. } => (*is_bidirectional, true),
         };
         Self {

@@ -46,11 +46,11 @@ impl Context {
     ) {
         let ConnectionInfo { protocol, client_address, public_address, path, origin, .. } = request;
         let client = ClientInfo { protocol, client_address, public_address };
-        if protocol.is_multiplexed() && self.queues.is_overflowing() {
+        if protocol.has_datagrams() && self.queues.is_overflowing() {
             return self.remove_leg(leg, AbortReason::BudgetExhausted);
         }
         let id = self.assign_id(leg);
-        let event = if protocol.is_multiplexed() {
+        let event = if protocol.has_datagrams() {
             self.table.connections.insert(ConnectionId(id), ConnectionState::new(leg, client));
             ClientEvent::ConnectionOpened { path, origin }
         } else {

@@ -52,7 +52,7 @@ impl Leg {
         let RoutedClient { peer, service, info, stamp, exchange } = client;
         let key =
             core.add_client(info.protocol, info.client_address, Some(&service), LegKey::Client);
-        let transport = if info.protocol.is_multiplexed() {
+        let transport = if info.protocol.is_quic() {
             Transport::Quic(QuicConnection {
                 route: Some((info, stamp)),
                 key: None,
