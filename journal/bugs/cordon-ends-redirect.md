@@ -10,7 +10,7 @@ Found by an independent tester of the core, a model. A service on a cordoned hos
 
 **Test.** `cordon_without_an_evacuation_ends_no_redirect`.
 
-**Open.** A second independent tester, a model, showed both costs on a cluster. The refused removal (`tests/known_bugs/scripts/cordoned_host_cannot_be_removed.py`) harms no client,
+**Open.** A second independent tester, a model, showed both costs on a cluster. The refused removal harms no client,
 so the fix stays. The cordon after an earlier evacuation needs a mark on the host that `uncordon` clears, which was not built.
 
 **Since release 0.5.0** the removal succeeds. An agent that is stopped with only such sources left waits up to 25 s for them, stops them, and reports their exits

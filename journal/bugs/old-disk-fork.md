@@ -36,6 +36,12 @@ option came back as the first resort: the node writes the record where it can, a
 becomes the sole member records that too, so a shrunk or recovered cluster needs no edit of its list either. And a sole member whose entry was a proxy's
 address waited for itself for good, because answers were matched by the advertised address. They are now matched by the dialled one.
 
-**Tests.** `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`,
+That record reopened the fork. It could say "still alone", and a copy of the whole machine restores it with the disk, so the node
+skipped the wait for nodes that its configuration did list. Evidence that is restored with the disk may only add waits. The record
+now names the second member, and the entries that were listed when the cluster shrank, and never says that there was no growth.
+It also compares the index of the membership entry, not of the last entry: a disk copied between the record and the new member's
+entry had a longer log, and did not wait.
+
+**Tests.** `copy_of_the_whole_machine_waits_for_the_listed_nodes`, `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`,
 `growth_record_exposes_an_old_disk_whose_configuration_lists_no_other_node` and
 `only_member_does_not_wait_for_an_address_that_forwards_to_itself`.

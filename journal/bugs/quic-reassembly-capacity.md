@@ -1,6 +1,6 @@
 # A QUIC stream keeps the capacity of its reassembly index outside the gateway's memory budget
 
-Found by a fixer, a model, while testing an attempt at [bug-quic-fragments-escape-budget](quic-fragments-escape-budget.md). The manual said that this capacity is not counted, but not how large it gets.
+Found by a fixer, a model, while testing an attempt at [counting fragments](quic-fragments-escape-budget.md). The manual said that this capacity is not counted, but not how large it gets.
 A client sends 1,000 crafted one-byte fragments with gaps on a stream, fills the gaps, and continues with its next stream. With 255 streams and `buffer_mib = 8`,
 one client grew the heap of release 0.3.0 by 18 MiB, and three grew a debug build of 0.4.0 by 21 MiB. No upload is needed.
 

@@ -17,6 +17,7 @@ mod diagnostics;
 mod error;
 mod feed;
 mod fence_command;
+mod growth_record;
 mod json;
 mod keys;
 mod leader;

@@ -63,7 +63,7 @@ impl Node {
             peer: self.startup_report.peer.clone(),
             member_id,
             is_running: true,
-            position: Position { member_id, vote, last_log_id, membership },
+            position: Position { member_id, vote, last_log_id, membership, membership_index: None },
         }
     }
 

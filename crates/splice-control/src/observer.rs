@@ -15,12 +15,13 @@ pub(crate) async fn observe_raft(node: &Node, consensus: &Consensus) {
     let mut was_sole_member = None;
     loop {
         let raft = consensus.get_raft_metrics();
-        let other_member = raft.membership_config.nodes().find(|(id, _)| **id != raft.id);
+        let is_sole_member = raft.membership_config.nodes().all(|(id, _)| *id == raft.id);
         // An old disk that a peer has exposed also has one member, but it never leads.
-        if (other_member.is_some() || raft.state.is_leader())
-            && was_sole_member.replace(other_member.is_none()) != Some(other_member.is_none())
-        {
-            consensus.update_growth_record(other_member.map(|(_, peer)| peer));
+        if !is_sole_member || raft.state.is_leader() {
+            let previous = was_sole_member.replace(is_sole_member);
+            if is_sole_member && previous != Some(true) {
+                consensus.record_sole_membership(previous.is_some());
+            }
         }
         let quorum = consensus.check_quorum().map_err(|error| error.message);
         let is_voter = raft.membership_config.voter_ids().any(|id| id == raft.id);

@@ -1,18 +1,13 @@
 //! Recognizes a disk from before the cluster grew, which names none of the members that know better.
 //!
 //! Nothing on such a disk differs from that of a cluster of one node, so the evidence is in the
-//! configuration's directory. A sole member keeps a growth record there, which says whether it has
-//! added a second one. Where that directory is read-only, a cluster grows only after its sole member's
-//! `control_addresses` lists the new node, and the disk of a sole member waits for every listed node.
+//! configuration's directory. The disk of a sole member waits for every node in `control_addresses`,
+//! and for the second member in its [`GrowthRecord`]. A cluster grows only after one of them names
+//! the new node.
 
-use std::{
-    fs,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-};
+use std::{fs, net::SocketAddr, path::Path};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use splice_api::{ApiError, Problem, ProblemKind, Severity};
 use splice_client::ControlAddresses;
 use splice_identity::write_private_file;
@@ -21,28 +16,19 @@ use crate::{
     Config, Peer,
     consensus::Consensus,
     error::build_unavailable_error,
+    growth_record::{GrowthRecord, GrowthRecordFile},
     membership::build_refusal,
     probe::{NodeReport, Position},
     raft::{LogId, MemberId, Vote},
 };
 
 const PLANNED_MEMBERS_FILE: &str = "planned-members.json";
-/// It is beside the intermediate's key, which no node rewrites, and so is kept with the configuration.
-const GROWTH_RECORD_FILE: &str = "growth.json";
-
-/// The sole member `member_id` added `peer` after the entry `last_log_index`, or is still alone.
-#[derive(Serialize, Deserialize)]
-struct GrowthRecord {
-    member_id: MemberId,
-    last_log_index: Option<u64>,
-    peer: Option<Peer>,
-}
 
 /// The `control_addresses` of the configuration file, as of its last reload.
 pub(crate) struct ListedNodes {
     own_addresses: [SocketAddr; 2],
     addresses: Mutex<ControlAddresses>,
-    growth_record_file: PathBuf,
+    growth_record_file: GrowthRecordFile,
 }
 
 impl ListedNodes {
@@ -50,25 +36,14 @@ impl ListedNodes {
         Self {
             own_addresses: [config.listen_address, config.get_advertised_address()],
             addresses: Mutex::new(config.control_addresses.clone()),
-            growth_record_file: config.intermediate_key_file.with_file_name(GROWTH_RECORD_FILE),
+            growth_record_file: GrowthRecordFile::new(config),
         }
-    }
-
-    fn read_growth_record(&self, member_id: MemberId) -> Option<GrowthRecord> {
-        let record: GrowthRecord =
-            serde_json::from_slice(&fs::read(&self.growth_record_file).ok()?).ok()?;
-        (record.member_id == member_id).then_some(record)
-    }
-
-    fn is_recorded_as_sole_member(&self, member_id: MemberId) -> bool {
-        self.read_growth_record(member_id).is_some_and(|record| record.peer.is_none())
     }
 
     /// Returns the second member, if the disk at `position` is from before its addition.
     pub fn find_later_member(&self, position: &Position) -> Option<Peer> {
-        let record = self.read_growth_record(get_sole_member_id(position)?)?;
-        let last_log_index = position.last_log_id.map(|log_id| log_id.index);
-        record.peer.filter(|_| last_log_index <= record.last_log_index)
+        let record = self.growth_record_file.read(get_sole_member_id(position)?)?;
+        record.peer.filter(|_| position.membership_index <= record.membership_index)
     }
 
     pub fn set_addresses(&self, addresses: ControlAddresses) {
@@ -91,6 +66,15 @@ impl ListedNodes {
             .collect()
     }
 
+    /// Returns the other entries for which the disk of the sole member `member_id` waits.
+    async fn list_awaited_entries(&self, member_id: MemberId) -> Vec<(String, Vec<SocketAddr>)> {
+        let mut entries = self.list_other_entries().await;
+        if let Some(record) = self.growth_record_file.read(member_id) {
+            entries.retain(|(entry, _)| !record.retired_addresses.contains_entry(entry));
+        }
+        entries
+    }
+
     /// Fails with the reason if the disk of `own` has one member, and a listed node is missing from
     /// `answering_addresses`. Those are the dialled ones, since an entry may be a proxy or an alias.
     pub async fn check_sole_member(
@@ -98,10 +82,8 @@ impl ListedNodes {
         own: &NodeReport,
         answering_addresses: &[SocketAddr],
     ) -> Result<(), String> {
-        if get_sole_member_id(&own.position).is_none_or(|id| self.is_recorded_as_sole_member(id)) {
-            return Ok(());
-        }
-        let mut entries = self.list_other_entries().await;
+        let Some(member_id) = get_sole_member_id(&own.position) else { return Ok(()) };
+        let mut entries = self.list_awaited_entries(member_id).await;
         entries.retain(|(_, resolved)| !resolved.iter().any(|it| answering_addresses.contains(it)));
         let silent_entries: Vec<_> = entries.into_iter().map(|(entry, _)| entry).collect();
         if silent_entries.is_empty() {
@@ -142,20 +124,30 @@ pub(crate) fn list_planned_members(data_directory: &Path, position: &Position) -
 }
 
 impl Consensus {
-    fn write_growth_record(&self, peer: Option<Peer>) -> Result<(), splice_identity::Error> {
-        let last_log_index = self.get_raft_metrics().last_log_index;
-        let record = GrowthRecord { member_id: *self.raft.node_id(), last_log_index, peer };
-        let json = serde_json::to_vec(&record).expect("a growth record has no map");
-        write_private_file(&self.listed_nodes.growth_record_file, json)
+    /// Returns a record of the current membership.
+    fn build_growth_record(&self, peer: Option<Peer>) -> GrowthRecord {
+        GrowthRecord {
+            member_id: *self.raft.node_id(),
+            membership_index: self.get_raft_metrics().membership_config.log_id().map(|it| it.index),
+            peer,
+            retired_addresses: ControlAddresses::default(),
+        }
     }
 
-    /// Keeps the growth record true when this node becomes the sole member, or stops being it.
-    /// Without a record, `control_addresses` decides.
-    pub fn update_growth_record(&self, other_member: Option<&Peer>) {
-        let is_recorded = self.listed_nodes.is_recorded_as_sole_member(*self.raft.node_id());
-        if is_recorded == other_member.is_some()
-            && let Err(error) = self.write_growth_record(other_member.cloned())
+    /// Updates the growth record of a node that leads alone. `has_shrunk` says that this process
+    /// has seen other members.
+    pub fn record_sole_membership(&self, has_shrunk: bool) {
+        let file = &self.listed_nodes.growth_record_file;
+        let mut record = self.build_growth_record(None);
+        let growth = file.read(record.member_id).filter(|it| it.peer.is_some());
+        if has_shrunk
+            || growth.as_ref().is_some_and(|it| it.membership_index < record.membership_index)
         {
+            record.retired_addresses = self.listed_nodes.addresses.lock().clone();
+        } else if growth.is_none() {
+            return;
+        }
+        if let Err(error) = file.write(&record) {
             tracing::debug!(%error, "cannot write the growth record");
         }
     }
@@ -164,8 +156,10 @@ impl Consensus {
     pub async fn record_growth(&self, peer: &Peer) -> Result<(), ApiError> {
         let Peer { name, address } = peer;
         let entries = self.listed_nodes.list_other_entries().await;
-        let Err(error) = self.write_growth_record(Some(peer.clone())) else { return Ok(()) };
-        if self.listed_nodes.is_recorded_as_sole_member(*self.raft.node_id()) {
+        let (file, record) =
+            (&self.listed_nodes.growth_record_file, self.build_growth_record(Some(peer.clone())));
+        let Err(error) = file.write(&record) else { return Ok(()) };
+        if file.read(record.member_id).is_some() {
             return Err(build_refusal(format!(
                 "the only member {:?} cannot record the addition of {name:?} ({error}): make that \
                  file writable, or delete it",
@@ -185,12 +179,11 @@ impl Consensus {
 
     /// Warns if this node is the only member, and would not start by itself after a reboot.
     pub async fn find_reboot_problem(&self) -> Option<Problem> {
-        if self.list_members().len() > 1
-            || self.listed_nodes.is_recorded_as_sole_member(*self.raft.node_id())
-        {
+        if self.list_members().len() > 1 {
             return None;
         }
-        let (entry, _) = self.listed_nodes.list_other_entries().await.into_iter().next()?;
+        let entries = self.listed_nodes.list_awaited_entries(*self.raft.node_id()).await;
+        let (entry, _) = entries.into_iter().next()?;
         let message = format!(
             "after a reboot, the only control node {} waits for {entry}: add that member, or remove \
              it from control_addresses and reload",

@@ -34,6 +34,9 @@ pub(crate) struct Position {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
+    /// The log index of `membership`, known only after `read`.
+    #[serde(skip)]
+    pub membership_index: Option<u64>,
 }
 
 impl Position {
@@ -44,11 +47,15 @@ impl Position {
             vote: database.header.vote,
             last_log_id: snapshot.last_log_id,
             membership: snapshot.last_membership.membership().clone(),
+            membership_index: snapshot.last_membership.log_id().map(|it| it.index),
         };
         for entry in database.read_entries()?.values() {
             if snapshot.last_log_id.is_none_or(|last| entry.log_id.index > last.index) {
                 position.last_log_id = Some(entry.log_id);
-                position.membership = entry.get_membership().unwrap_or(position.membership);
+                if let Some(membership) = entry.get_membership() {
+                    position.membership = membership;
+                    position.membership_index = Some(entry.log_id.index);
+                }
             }
         }
         Ok(position)

@@ -247,6 +247,7 @@ mod tests {
         let build_peer = |id: MemberId| Peer { name: id.to_string(), ..Peer::default() };
         let peers: BTreeMap<_, _> = (1..=4).map(|id| (id, build_peer(id))).collect();
         let position = Position {
+            membership_index: None,
             member_id,
             vote: Some(Vote::new_committed(term, 2)),
             last_log_id: Some(LogId::new(Vote::new(1, 2).leader_id, last_index)),

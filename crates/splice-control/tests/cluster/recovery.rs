@@ -303,6 +303,42 @@ async fn restore_isolated_disk(has_growth_record: bool) {
 }
 
 #[tokio::test]
+async fn copy_of_the_whole_machine_waits_for_the_listed_nodes() {
+    let mut cluster = Cluster::start(1).await;
+    for _ in 1..3 {
+        cluster.create_node().await.start();
+    }
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    create_service(&cluster.operator, "early").await.unwrap();
+    let founder = &mut cluster.nodes[0];
+    founder.kill();
+    founder.save_disk();
+    let record_file = founder.config.intermediate_key_file.with_file_name("growth.json");
+    let old_record = std::fs::read(&record_file).ok();
+    founder.start();
+    for index in 1..3 {
+        add_member(&cluster, index).await.unwrap();
+    }
+    cluster.nodes[0].kill_and_remove_mark();
+    create_service(&cluster.operator, "kept").await.unwrap();
+    cluster.isolate_node(Some(0));
+    let founder = &mut cluster.nodes[0];
+    founder.restore_disk();
+    match old_record {
+        Some(content) => std::fs::write(&record_file, content).unwrap(),
+        None => std::fs::remove_file(&record_file).unwrap(),
+    }
+    founder.config.election_timeout_ms = 100;
+    founder.start();
+    wait_until("the wait", async || founder.read_log().contains("silent members")).await;
+    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
+    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+    cluster.isolate_node(None);
+    assert_services_everywhere(&cluster, &["early", "kept"]).await;
+}
+
+#[tokio::test]
 async fn disk_of_the_only_member_accepts_no_write_before_later_members_can_call() {
     let mut cluster = Cluster::start(1).await;
     cluster.nodes[0].kill();
