@@ -65,10 +65,13 @@ namespaces, in three alternating runs. So the cap stayed: each slow client's buf
 
 ## Two bugs that only repetition showed
 
-- **Output grows with each move, and this is still open.** The relay took all of a stalled client's queued output, so the server found empty
+- **Output grew with each move.** The relay took all of a stalled client's queued output, so the server found empty
   buffers and filled them again. The target now writes it back through the server's socket, and a first test of that passed by luck: the
   new connection still has room afterwards, 60 to 600 KB per move. Fixed buffer sizes changed nothing. With them, reading 8 KiB at a time
-  to make room left about 145 KB. The likely remainder is a receive window that opens after the refill.
+  to make room left about 145 KB. Room opens in units of a 64 KiB segment, so no refill ends exactly full: the server used the remainder,
+  and the next refill was that much too large. The cure is hysteresis. The namespace's `tcp_notsent_lowat` stops the server at 128 KiB of unsent
+  output, and a refill lifts both that limit and `SO_SNDBUF` while it writes. Whatever the server could queue then fits again. Twenty
+  moves added 1,226,012 bytes before, and 30,072 now.
 - **An empty request was reset,** 17 times in 41,000 connections and 109 moves. Timers move with their keys, but relays get new keys, so a stale
   timer could queue a relay's handshake check twice. After the first check both ends had finished, and the second found no peer address.
   Requests with content hid it: 2 in 19,000. The check is now idempotent, and 57,000 connections and 142 moves had no reset.

@@ -5,6 +5,7 @@ import hashlib
 import os
 import signal
 import socket
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -279,3 +280,33 @@ def test_short_direct_connections_only_delay_a_move(cluster: Cluster) -> None:
 
         for _ in range(3):
             cluster.repeat_during_command(call_dependency, "move", "caller")
+
+
+@pytest.mark.parametrize("buffer_bytes", [None, 32_768])
+def test_moves_do_not_grow_the_output_for_a_stalled_client(
+    cluster: Cluster, buffer_bytes: int | None
+) -> None:
+    name = f"stalled-{buffer_bytes or 0}"
+    address = create_server(cluster, name)
+    with EvaluatingClient(address) as observer, EvaluatingClient(address) as stalled:
+
+        def read_settled_length() -> int:
+            lengths = [-1]
+            while lengths[-5:] != lengths[-1:] * 5:
+                time.sleep(0.1)
+                lengths.append(observer.evaluate("sum(lengths)"))
+            return lengths[-1]
+
+        if buffer_bytes:
+            stalled.evaluate(f"client.setsockopt(1, socket.SO_SNDBUF, {buffer_bytes})")
+        observer.execute("lengths = []")
+        stalled.socket.sendall(
+            b"any(lengths.append(c.send(b'x' * 10_000)) for c in iter(lambda c=client: c, 0))\n"
+        )
+        stalled.socket.recv(1, socket.MSG_PEEK)
+        first_length = read_settled_length()
+        for _ in range(20):
+            move_service(cluster, name)
+        last_length = read_settled_length()
+        assert last_length - first_length < 500_000
+        assert stalled.reader.read(last_length + 1_000_000) == "x" * (last_length + 1_000_000)

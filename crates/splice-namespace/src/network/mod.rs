@@ -36,8 +36,10 @@ const INHERITED_SETTINGS: [&str; 5] = [
     "ipv6/bindv6only",
 ];
 /// A move's pause carries the buffers of every slow client, and loopback needs no large ones.
-const FIXED_SETTINGS: [(&str, &str); 3] = [
+/// A restore can exceed `tcp_notsent_lowat`, so whatever a program has queued fits again.
+const FIXED_SETTINGS: [(&str, &str); 4] = [
     ("ipv4/ip_unprivileged_port_start", "0"),
+    ("ipv4/tcp_notsent_lowat", "131072"),
     ("ipv4/tcp_rmem", "4096 131072 524288"),
     ("ipv4/tcp_wmem", "4096 16384 524288"),
 ];

@@ -12,7 +12,7 @@ use crate::engine::sys::descriptor::{get_option, read_option, set_option};
 /// A level and a name.
 pub type OptionName = (c_int, c_int);
 
-const SO_BUF_LOCK: c_int = 72;
+pub const SO_BUF_LOCK: c_int = 72;
 const IP_LOCAL_PORT_RANGE: c_int = 51;
 const IPV6_ONLY: OptionName = (SOL_IPV6, IPV6_V6ONLY);
 

@@ -15,6 +15,7 @@ use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
 use serde::{Deserialize, Serialize};
 
 use super::DescriptionId;
+use super::options::SO_BUF_LOCK;
 use super::tcp::{self, TcpInfo, read_addresses};
 use crate::ConnectionKey;
 use crate::engine::sys::descriptor::poll_descriptor;
@@ -25,8 +26,7 @@ use crate::engine::sys::descriptor::{
 /// A peek at a send queue also returns the acknowledged part of its first buffer.
 const MAX_ACKNOWLEDGED_PREFIX: usize = 1 << 20;
 
-/// The program fills whatever room a read makes beyond the need, and the next move carries that.
-const REFILL_READ_BYTES: usize = 8 << 10;
+const REFILL_READ_BYTES: usize = 32 << 10;
 const REFILL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The state of the program's end of a connection, unless that is open and idle.
@@ -192,8 +192,24 @@ impl Drop for RepairMode<'_> {
     }
 }
 
-/// Removes from `bytes` the prefix that `socket` takes without blocking.
-pub fn write_available(socket: &OwnedFd, bytes: &mut Vec<u8>) -> Result<()> {
+/// Removes from `bytes` the prefix that `socket` takes with its limits lifted.
+///
+/// A new connection's buffers are smaller than those that the kernel had tuned on the source. The
+/// queue may therefore end up above its limits, and then blocks writes until the peer has read.
+pub fn overfill_send_queue(socket: &OwnedFd, bytes: &mut Vec<u8>) -> Result<()> {
+    let buffer_bytes: i32 = get_option(socket, SOL_SOCKET, libc::SO_SNDBUF)?;
+    let buffer_locks: i32 = get_option(socket, SOL_SOCKET, SO_BUF_LOCK)?;
+    let unsent_limit: i32 = get_option(socket, SOL_TCP, libc::TCP_NOTSENT_LOWAT)?;
+    set_option(socket, SOL_SOCKET, libc::SO_SNDBUF, &i32::MAX)?;
+    set_option(socket, SOL_TCP, libc::TCP_NOTSENT_LOWAT, &i32::MAX)?;
+    write_available(socket, bytes)?;
+    set_option(socket, SOL_TCP, libc::TCP_NOTSENT_LOWAT, &unsent_limit)?;
+    // The kernel doubles the value.
+    set_option(socket, SOL_SOCKET, libc::SO_SNDBUF, &(buffer_bytes / 2))?;
+    Ok(set_option(socket, SOL_SOCKET, SO_BUF_LOCK, &buffer_locks)?)
+}
+
+fn write_available(socket: &OwnedFd, bytes: &mut Vec<u8>) -> Result<()> {
     while !bytes.is_empty() {
         match net::send(socket, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
             Ok(length) => drop(bytes.drain(..length)),
@@ -205,7 +221,8 @@ pub fn write_available(socket: &OwnedFd, bytes: &mut Vec<u8>) -> Result<()> {
 }
 
 /// Writes `output` to the program's `socket`, so that it finds its buffers as full as it left them.
-/// Returns the first bytes, which had to be read from `relay_socket` to make room for the rest.
+/// Returns the first bytes, which had to be read from `relay_socket` to make room for the rest. The
+/// queue is then far above the namespace's `tcp_notsent_lowat`, so the program cannot add to it.
 pub fn refill_output(
     socket: &OwnedFd,
     relay_socket: &OwnedFd,
@@ -213,7 +230,7 @@ pub fn refill_output(
 ) -> Result<Vec<u8>> {
     let (mut prefix, deadline) = (Vec::new(), Instant::now() + REFILL_TIMEOUT);
     loop {
-        write_available(socket, &mut output)?;
+        overfill_send_queue(socket, &mut output)?;
         if output.is_empty() {
             return Ok(prefix);
         }

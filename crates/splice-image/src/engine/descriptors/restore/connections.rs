@@ -9,7 +9,7 @@ use super::DescriptorRestorer;
 use crate::ConnectionQueues;
 use crate::engine::descriptors::tcp::reset_connection;
 use crate::engine::descriptors::tcp_queues::{
-    ConnectionState, duplicate_relay_socket, refill_output, write_available,
+    ConnectionState, duplicate_relay_socket, overfill_send_queue, refill_output,
 };
 use crate::engine::descriptors::{DescriptionId, Object, TcpPeer};
 use crate::engine::skeleton::Skeleton;
@@ -22,7 +22,7 @@ impl DescriptorRestorer {
         mut states: Vec<ConnectionState>,
     ) -> Result<Vec<ConnectionQueues>> {
         for state in states.iter_mut().filter(|state| !state.input.is_empty()) {
-            write_available(&self.duplicate_peer(skeleton, state.id)?, &mut state.input)?;
+            overfill_send_queue(&self.duplicate_peer(skeleton, state.id)?, &mut state.input)?;
             let is_relayed = self.relay_sockets.contains_key(&state.id);
             ensure!(
                 is_relayed || state.input.is_empty(),
