@@ -26,6 +26,8 @@ pub const INITIAL_CREDIT: u32 = 512;
 pub(crate) const REPLICAS_REQUEST: &[u8] = &[0];
 /// As the payload of a holder's `Ping`, it says that the service has finished.
 pub(crate) const FINISH_NOTICE: &[u8] = &[0];
+/// As the payload of a `Ping`, it asks whether the holder can reassign a tunnel, or says that it can.
+pub(crate) const REASSIGNMENT_PROBE: &[u8] = &[0, 0];
 
 const LENGTH_BYTES: usize = 2;
 
@@ -80,7 +82,8 @@ pub enum LinkMessage {
     /// The gateway's first message, with the version in which the link starts. An instance sends it
     /// only to raise that version. Its encoding is the same in every version.
     Version(u32),
-    /// The gateway's second message.
+    /// The gateway's second message. The payload, if any, is the [`GatewayProcess`] from which the
+    /// sender has received the tunnel.
     Hello(Hello),
     /// The instance has accepted a `Hello` for an epoch in which it does not hold the service yet.
     /// From the holder, its payload lists the placements of the replicas.

@@ -6,7 +6,7 @@ use super::{Holder, OwnedTunnel, Owner, Phase, find_tunnel};
 use crate::{
     frame::{
         AbortReason, Decoded, FINISH_NOTICE, Hello, LinkMessage, Message, ProtocolError,
-        REPLICAS_REQUEST,
+        REASSIGNMENT_PROBE, REPLICAS_REQUEST,
     },
     id::{LinkId, TunnelId},
     link::CloseReason,
@@ -77,6 +77,15 @@ impl<T> Holder<T> {
                 }
                 Message::Link(message) => {
                     *input = &input[size..];
+                    match message {
+                        LinkMessage::Hello(_) => {
+                            link.previous_owner = postcard::from_bytes(payload).ok();
+                        }
+                        LinkMessage::Ping if payload == REASSIGNMENT_PROBE => {
+                            link.link.send_with_payload(LinkMessage::Ping, REASSIGNMENT_PROBE);
+                        }
+                        _ => {}
+                    }
                     if let (LinkMessage::Ping, Some(version)) =
                         (&message, parse_version_request(payload))
                     {
@@ -184,7 +193,11 @@ impl<T> Holder<T> {
         let tunnel_id = tunnel_id.unwrap_or_else(|| self.create_tunnel(id, hello));
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         let owned = self.tunnels.get_mut(&tunnel_id).filter(|owned| !owned.owner.is_lost);
-        let Some(owned) = owned.filter(|owned| owned.owner.name == link.gateway_name) else {
+        // Only a gateway's instances, and the gateway that it has evacuated to, know its boot id.
+        let previous_boot_id = link.previous_owner.map(|process| process.boot_id);
+        let Some(owned) = owned.filter(|OwnedTunnel { owner, .. }| {
+            owner.name == link.gateway_name || Some(owner.process.boot_id) == previous_boot_id
+        }) else {
             link.link.send_message(LinkMessage::UnknownTunnel);
             link.is_finished = true;
             return Ok(());
@@ -213,6 +226,9 @@ impl<T> Holder<T> {
                 link.link.send_with_payload(LinkMessage::Ping, FINISH_NOTICE);
             }
             owned.link_id = Some(id);
+            if owned.owner.name != link.gateway_name {
+                (owned.owner.name, self.has_owner_changes) = (link.gateway_name.clone(), true);
+            }
             owned.owner.process = hello.gateway;
             owned.owner.tunnel_timeout_ms = hello.tunnel_timeout_ms;
             owned.owner.detached_duration = Duration::ZERO;

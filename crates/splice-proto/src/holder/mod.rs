@@ -78,6 +78,8 @@ pub struct Holder<T> {
     checkpoint_target: (Epoch, InstanceId),
     /// Identifies the header that this holder's replica has.
     copied_header_version: Option<HeaderVersion>,
+    /// A tunnel has passed to another gateway since the replica's last checkpoint.
+    has_owner_changes: bool,
     are_datagrams_paused: bool,
     is_window_limited: bool,
     requested_interval: RequestedInterval,
@@ -114,6 +116,8 @@ struct GatewayLink {
     /// The wire version to which the gateway has asked to raise the tunnel, or 0.
     requested_version: u32,
     hello: Option<Hello>,
+    /// The process from which the gateway says that it has received the tunnel.
+    previous_owner: Option<GatewayProcess>,
     /// Set once the gateway has been checked to own this tunnel.
     tunnel_id: Option<TunnelId>,
     /// The `received` and `start` positions of an `Attach` that has not been applied yet.
@@ -190,6 +194,7 @@ impl<T> Holder<T> {
             promotion: None,
             checkpoint_target: (placement.epoch, placement.instance_id),
             copied_header_version: None,
+            has_owner_changes: false,
             are_datagrams_paused: false,
             is_window_limited: false,
             requested_interval: RequestedInterval::default(),
@@ -253,6 +258,7 @@ impl<T> Holder<T> {
             has_version: false,
             requested_version: 0,
             hello: None,
+            previous_owner: None,
             tunnel_id: None,
             pending_attach: None,
             is_finished: false,

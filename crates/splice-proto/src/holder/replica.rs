@@ -77,9 +77,9 @@ impl<T> Holder<T> {
         }
     }
 
-    /// Returns whether a stream or a log has changed since [`Self::write_changes`].
+    /// Returns whether a stream, a log or a tunnel's gateway has changed since [`Self::write_changes`].
     pub fn has_stream_changes(&self) -> bool {
-        self.tunnels().any(Tunnel::has_stream_changes)
+        self.has_owner_changes || self.tunnels().any(Tunnel::has_stream_changes)
     }
 
     /// Makes the next [`Self::write_changes`] write everything, and tracks nothing until then.
@@ -112,6 +112,7 @@ impl<T: Serialize> Holder<T> {
             [self.roster.version, self.refusals.version, self.refusals.propagated_version];
         let version = Some((versions, self.next_tunnel_id));
         let has_changed = std::mem::replace(&mut self.copied_header_version, version) != version;
+        self.has_owner_changes = false;
         let header = has_changed.then(|| self.build_header(replica));
         append_encoded(&(header, self.tunnels.values().len()), output);
         for (id, owned) in self.tunnels.iter_mut() {

@@ -7,7 +7,10 @@ use std::{
 
 use super::{Action, Dialer, Upstream, find_dialer, flush::FlushProgress};
 use crate::{
-    frame::{AbortReason, Decoded, FINISH_NOTICE, LinkMessage, Message, ProtocolError},
+    frame::{
+        AbortReason, Decoded, FINISH_NOTICE, LinkMessage, Message, ProtocolError,
+        REASSIGNMENT_PROBE,
+    },
     id::{LinkId, TunnelId},
     link::CloseReason,
     route::Placement,
@@ -75,6 +78,9 @@ impl<T> Upstream<T> {
                     if payload == FINISH_NOTICE && self.is_holder_link(id) {
                         self.actions.push_back(Action::Finished { generation: self.generation });
                     }
+                    if payload == REASSIGNMENT_PROBE && self.is_holder_link(id) {
+                        self.probed_epoch = self.holder().map(|holder| holder.epoch);
+                    }
                     if parse_version_request(payload).is_some() && self.is_holder_link(id) {
                         self.send_version_request();
                     }
@@ -118,6 +124,7 @@ impl<T> Upstream<T> {
                 }
                 self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
                 (self.tunnel_deadline, self.flush) = (None, FlushProgress::default());
+                self.previous_owner = None;
                 if let Some(holder) = &mut self.holder {
                     holder.handle_attach(start);
                 }

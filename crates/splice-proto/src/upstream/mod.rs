@@ -3,6 +3,7 @@
 mod dialer;
 mod flush;
 mod input;
+mod reassignment;
 mod search;
 mod state;
 mod version;
@@ -20,7 +21,7 @@ use search::Search;
 pub use state::UpstreamState;
 
 use crate::{
-    frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
+    frame::{AbortReason, GatewayProcess, Hello, LinkMessage, append_encoded},
     id::{Epoch, Generation, Incarnation, InstanceId, LinkId, StreamId},
     link::CloseReason,
     route::{Grant, Placement, Route},
@@ -38,6 +39,10 @@ use crate::{
 pub struct Upstream<T> {
     settings: Arc<Settings>,
     gateway: GatewayProcess,
+    /// The gateway from which the tunnel came, until a holder has attached it to this one.
+    previous_owner: Option<GatewayProcess>,
+    /// The latest holder that has answered [`Self::probe_reassignment`].
+    probed_epoch: Option<Epoch>,
     private_pools: Arc<[IpNet]>,
     generation: Generation,
     /// The latest target that control has granted. It is valid outside the pools too.
@@ -99,6 +104,8 @@ impl<T> Upstream<T> {
         let mut upstream = Self {
             settings,
             gateway,
+            previous_owner: None,
+            probed_epoch: None,
             private_pools,
             generation: route.generation,
             granted_target: None,
@@ -194,7 +201,7 @@ impl<T> Upstream<T> {
         }
         dialer.handle_established(link, &self.settings, now);
         dialer.send_message(LinkMessage::Version(INITIAL_WIRE_VERSION));
-        dialer.send_message(LinkMessage::Hello(Hello {
+        let hello = LinkMessage::Hello(Hello {
             gateway: self.gateway,
             generation: self.generation,
             epoch: dialer.placement.epoch,
@@ -202,7 +209,10 @@ impl<T> Upstream<T> {
             max_wire_version: MAX_WIRE_VERSION,
             link_timeout_ms: self.settings.link_timeout.as_millis().try_into().ok(),
             tunnel_timeout_ms: self.settings.tunnel_timeout.as_millis().try_into().ok(),
-        }));
+        });
+        let mut payload = Vec::new();
+        self.previous_owner.inspect(|owner| append_encoded(owner, &mut payload));
+        dialer.link_mut().expect("the link is established").send_with_payload(hello, &payload);
         if is_holder {
             self.attach_holder();
         }
@@ -402,6 +412,7 @@ impl<T> Upstream<T> {
         if let Some(link) = self.holder.as_ref().and_then(Dialer::link_id) {
             self.close_link(link, close_reason, now);
         }
+        self.previous_owner = None;
         if let Some(tunnel) = self.tunnel.take() {
             let (annotations, streams) = (tunnel.list_annotations(), tunnel.into_contexts());
             self.actions.push_back(Action::Reset { reason, streams, annotations });

@@ -54,6 +54,7 @@ pub struct Pipe {
 
 pub struct Fixture {
     pub now: Instant,
+    pub gateway_name: &'static str,
     pub gateway_budget: Budget,
     pub instance_budgets: [Budget; 3],
     pub upstream: Upstream<()>,
@@ -125,6 +126,7 @@ impl Fixture {
         instances[0].handle_route(&create_route(0, None));
         Self {
             now,
+            gateway_name: "gateway",
             gateway_budget,
             instance_budgets,
             upstream: Upstream::new(settings, process, pools, &create_route(0, None), now),
@@ -273,7 +275,7 @@ impl Fixture {
         {
             return;
         }
-        let instance_link = self.instances[instance_index].accept_link("gateway".into());
+        let instance_link = self.instances[instance_index].accept_link(self.gateway_name.into());
         self.upstream.handle_link_established(gateway_link, placement.instance_id, self.now);
         let (to_instance, to_gateway) = Default::default();
         self.pipes.push(Pipe {

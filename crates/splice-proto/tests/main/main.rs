@@ -8,6 +8,7 @@ mod flush;
 mod handover;
 mod link_sharing;
 mod overhead;
+mod reassignment;
 mod refusals;
 mod resume;
 mod upgrade;
