@@ -64,6 +64,17 @@ impl Credentials {
         Arc::new(self.build_server_config(policy, Some(placement.server_name())))
     }
 
+    /// Builds the configuration for dialling the peer port of the gateway `name`.
+    pub fn build_peer_client_config(&self, name: &str) -> ClientConfig {
+        let policy = ServerPolicy::Gateway { name: name.to_owned() };
+        self.finish_client_config(start_client_config(self.roots(), policy))
+    }
+
+    /// Builds the configuration of a gateway's peer port. It admits gateways and control nodes.
+    pub fn build_peer_server_config(&self) -> ServerConfig {
+        self.build_server_config(ClientPolicy::GatewayPeer, None)
+    }
+
     fn finish_client_config(
         &self,
         builder: ConfigBuilder<ClientConfig, WantsClientCert>,

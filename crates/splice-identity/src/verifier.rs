@@ -32,6 +32,8 @@ pub(crate) enum ServerPolicy {
     ServerName,
     /// Exactly one instance.
     Instance(InstanceId),
+    /// Exactly one gateway.
+    Gateway { name: String },
 }
 
 /// Accepts the client certificates of the cluster that `policy` admits.
@@ -47,12 +49,15 @@ pub(crate) enum ClientPolicy {
     Optional,
     /// A gateway, or an instance of the same service as this one.
     LinkPeerOf(Identity),
+    /// A gateway or a control node.
+    GatewayPeer,
 }
 
 impl ClientPolicy {
     fn is_admitted(&self, peer: &Identity) -> bool {
         match (self, peer) {
             (Self::Optional, _) | (_, Identity::Gateway { .. }) => true,
+            (Self::GatewayPeer, Identity::Control { .. }) => true,
             (
                 Self::LinkPeerOf(Identity::Instance { service_id: expected, .. }),
                 Identity::Instance { service_id, .. },
@@ -101,9 +106,15 @@ impl ServerCertVerifier for ServerVerifier {
     ) -> Result<ServerCertVerified, Error> {
         let certificate = ParsedCertificate::try_from(leaf)?;
         verify_without_start_time(now, |time| {
+            let roots = self.roots.load();
+            // A gateway's certificate is issued only for client authentication.
+            if matches!(self.policy, ServerPolicy::Gateway { .. }) {
+                let verifier = &roots.client_verifier;
+                return verifier.verify_client_cert(leaf, intermediates, time).map(drop);
+            }
             rustls::client::verify_server_cert_signed_by_trust_anchor(
                 &certificate,
-                &self.roots.load().store,
+                &roots.store,
                 intermediates,
                 time,
                 PROVIDER.signature_verification_algorithms.all,
@@ -115,6 +126,10 @@ impl ServerCertVerifier for ServerVerifier {
             }
             ServerPolicy::Instance(expected_id) => match parse_leaf(leaf)?.identity {
                 Identity::Instance { instance_id, .. } if instance_id == expected_id => {}
+                _ => return Err(WRONG_IDENTITY),
+            },
+            ServerPolicy::Gateway { name: ref expected_name } => match parse_leaf(leaf)?.identity {
+                Identity::Gateway { name } if name == *expected_name => {}
                 _ => return Err(WRONG_IDENTITY),
             },
         }

@@ -1,0 +1,88 @@
+//! The machine's IP addresses, and those that it uses before they are routed to it.
+
+use std::{
+    fs,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use procfs::net::TcpState;
+
+/// Tells these routes from the one that the kernel adds for an assigned address.
+const ROUTE_METRIC: &str = "7400";
+/// With these minimums the kernel names only an interface's own addresses in ARP.
+const ARP_SETTINGS: [(&str, u8); 2] = [("arp_ignore", 1), ("arp_announce", 2)];
+
+/// Addresses that sockets may use although no interface has them, until this is dropped. The
+/// machine does not announce them to its neighbours.
+pub struct PendingAddresses {
+    ips: Vec<IpAddr>,
+    replaced_settings: Vec<(PathBuf, u8)>,
+}
+
+impl PendingAddresses {
+    /// It needs `CAP_NET_ADMIN`.
+    pub fn add_routes(interface: &str, ips: &[IpAddr]) -> Result<Self> {
+        let mut pending = Self { ips: ips.into(), replaced_settings: Vec::new() };
+        for (key, minimum) in ARP_SETTINGS.into_iter().filter(|_| ips.iter().any(IpAddr::is_ipv4)) {
+            let path = Path::new("/proc/sys/net/ipv4/conf").join(interface).join(key);
+            let describe_error = || format!("cannot raise {} to {minimum}", path.display());
+            let value = fs::read_to_string(&path).with_context(describe_error)?.trim().parse()?;
+            if value < minimum {
+                fs::write(&path, minimum.to_string()).with_context(describe_error)?;
+                pending.replaced_settings.push((path, value));
+            }
+        }
+        ips.iter().try_for_each(|&ip| change_route("replace", ip))?;
+        Ok(pending)
+    }
+}
+
+impl Drop for PendingAddresses {
+    fn drop(&mut self) {
+        // Either fails only for what is already gone.
+        self.ips.iter().for_each(|&ip| _ = change_route("delete", ip));
+        self.replaced_settings
+            .iter()
+            .for_each(|(path, value)| _ = fs::write(path, value.to_string()));
+    }
+}
+
+/// Returns the addresses of all interfaces, in ascending order.
+pub fn list_assigned_ips() -> Result<Vec<IpAddr>> {
+    let interfaces = nix::ifaddrs::getifaddrs().context("cannot list the machine's addresses")?;
+    let mut ips: Vec<_> = (interfaces.filter_map(|interface| interface.address))
+        .filter_map(|address| {
+            let ipv4 = address.as_sockaddr_in().map(|it| IpAddr::from(it.ip()));
+            ipv4.or_else(|| Some(address.as_sockaddr_in6()?.ip().into()))
+        })
+        .collect();
+    ips.sort_unstable();
+    ips.dedup();
+    Ok(ips)
+}
+
+/// Counts the connections on `ips` that only the kernel holds: those that are not accepted yet, and
+/// closed ones with unacknowledged output.
+pub fn count_ownerless_sockets(ips: &[IpAddr]) -> Result<usize> {
+    let mut sockets = procfs::net::tcp()?;
+    if ips.iter().any(IpAddr::is_ipv6) {
+        sockets.extend(procfs::net::tcp6()?);
+    }
+    sockets.retain(|socket| socket.inode == 0 && ips.contains(&socket.local_address.ip()));
+    sockets.retain(|socket| !matches!(socket.state, TcpState::TimeWait | TcpState::FinWait2));
+    Ok(sockets.len())
+}
+
+pub(crate) fn run_ip_command(arguments: &[&str]) -> Result<()> {
+    let output = Command::new("ip").args(arguments).output().context("cannot run ip (iproute2)")?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`ip {}` failed: {}", arguments.join(" "), message.trim());
+    Ok(())
+}
+
+fn change_route(verb: &str, ip: IpAddr) -> Result<()> {
+    run_ip_command(&["route", verb, "local", &ip.to_string(), "dev", "lo", "metric", ROUTE_METRIC])
+}

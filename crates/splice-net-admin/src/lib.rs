@@ -1,0 +1,16 @@
+//! Moves TCP sockets between machines with `TCP_REPAIR`, and steers their packets meanwhile.
+//! See `docs/contributing/evacuation.md`.
+//!
+//! A function that says so needs `CAP_NET_ADMIN` or `CAP_BPF`, and runs in a gateway's network helper.
+
+mod addresses;
+mod assembler;
+mod packet;
+mod programs;
+mod steering;
+mod syscalls;
+pub mod tcp;
+
+pub use addresses::{PendingAddresses, count_ownerless_sockets, list_assigned_ips};
+pub use packet::{Flow, PacketKind, classify_frame};
+pub use steering::{FenceTable, Steering};

@@ -1,0 +1,180 @@
+//! Replaces the server's socket in each TCP state, between two network namespaces.
+
+use std::{
+    fs::File,
+    io::{ErrorKind, Read, Write},
+    net::{IpAddr, Shutdown, TcpListener, TcpStream},
+    os::fd::AsFd,
+    thread,
+    time::Duration,
+};
+
+use nix::sched::{CloneFlags, setns, unshare};
+use socket2::{SockRef, Socket};
+
+use super::*;
+use crate::{Steering, addresses::run_ip_command};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const SERVER_IPS: [&str; 2] = ["192.0.2.1", "2001:db8::1"];
+
+/// The calling thread is in the server's namespace.
+struct Network {
+    client_namespace: File,
+    steering: Steering,
+}
+
+fn run_commands(commands: &[&str]) {
+    commands.iter().for_each(|it| run_ip_command(&Vec::from_iter(it.split(' '))).unwrap());
+}
+
+impl Network {
+    /// Returns `None` without root.
+    fn create() -> Option<Self> {
+        if unshare(CloneFlags::CLONE_NEWNET).is_err() {
+            assert!(std::env::var("CI").is_err(), "this test needs root");
+            return None;
+        }
+        let server_thread_id = nix::unistd::gettid();
+        let create_client = move || {
+            unshare(CloneFlags::CLONE_NEWNET).unwrap();
+            run_commands(&[
+                &format!("link add client up type veth peer name public netns {server_thread_id}"),
+                "address add 192.0.2.2/24 dev client",
+                "address add 2001:db8::2/64 dev client nodad",
+            ]);
+            File::open("/proc/thread-self/ns/net").unwrap()
+        };
+        let client_namespace = thread::spawn(create_client).join().unwrap();
+        run_commands(&[
+            "link set lo up",
+            "link set public up",
+            "address add 192.0.2.1/24 dev public",
+            "address add 2001:db8::1/64 dev public nodad",
+        ]);
+        Some(Self {
+            client_namespace,
+            steering: Steering::attach_interface("public", &[]).unwrap(),
+        })
+    }
+
+    /// Returns the client's socket and the server's.
+    fn connect_client(&self, server_ip: &str) -> (TcpStream, Socket) {
+        let listener = TcpListener::bind((server_ip.parse::<IpAddr>().unwrap(), 0)).unwrap();
+        let connect = || {
+            setns(self.client_namespace.as_fd(), CloneFlags::CLONE_NEWNET).unwrap();
+            TcpStream::connect(listener.local_addr().unwrap()).unwrap()
+        };
+        let client = thread::scope(|scope| scope.spawn(connect).join().unwrap());
+        client.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let server = Socket::from(listener.accept().unwrap().0);
+        splice_io::socket::configure_client(&server, TIMEOUT).unwrap();
+        splice_io::socket::set_buffer_size(&server, 64 << 10).unwrap();
+        (client, server)
+    }
+
+    fn set_fenced(&self, flow: Option<Flow>, is_fenced: bool) {
+        flow.inspect(|it| self.steering.get_fence_table().set_fenced(*it, is_fenced).unwrap());
+    }
+
+    /// Returns a blocking socket.
+    fn replace_socket(&self, socket: Socket) -> Socket {
+        let flow = Flow::from_socket(&socket);
+        self.set_fenced(flow, true);
+        let record = export_socket(&socket).unwrap();
+        discard_socket(&socket).unwrap();
+        let socket = import_socket(&record, TIMEOUT, &self.steering.tap).unwrap();
+        wait_for_import(&socket, &record).unwrap();
+        self.set_fenced(flow, false);
+        resume_socket(&socket, record.has_unsent_output()).unwrap();
+        finish_import(&socket, &record).unwrap();
+        socket.set_nonblocking(false).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket
+    }
+}
+
+/// Writes until the socket is full, and returns the accepted bytes.
+fn fill_socket(socket: &impl AsFd, max_len: usize) -> Vec<u8> {
+    let (socket, mut len) = (SockRef::from(socket), 0);
+    let payload = Vec::from_iter((0..max_len).map(|index| (index % 251) as u8));
+    while let Ok(count @ 1..) = socket.send_with_flags(&payload[len..], libc::MSG_DONTWAIT) {
+        len += count;
+    }
+    payload[..len].to_vec()
+}
+
+fn read_to_end(mut socket: impl Read) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    socket.read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+/// Lets the queued segments arrive. If they do not, a case only covers another state.
+fn wait_for_segments() {
+    thread::sleep(Duration::from_millis(20));
+}
+
+#[test]
+fn each_combination_of_queues_and_fins_continues_exactly() {
+    let Some(network) = Network::create() else { return };
+    for case in 0..64 {
+        let has_flag = |index: u32| case >> index & 1 == 1;
+        let (client, server) = network.connect_client(SERVER_IPS[usize::from(has_flag(0))]);
+        let input = fill_socket(&client, if has_flag(1) { 1 << 20 } else { 100 });
+        if has_flag(2) {
+            client.shutdown(Shutdown::Write).unwrap();
+        }
+        wait_for_segments();
+        // The output then waits for its acknowledgement or retransmission.
+        network.set_fenced(Flow::from_socket(&server), has_flag(3));
+        let output = fill_socket(&server, if has_flag(4) { 1 << 20 } else { 100 });
+        if has_flag(5) {
+            server.shutdown(Shutdown::Write).unwrap();
+        }
+        wait_for_segments();
+        let server = network.replace_socket(network.replace_socket(server));
+        let _ = (client.shutdown(Shutdown::Write), server.shutdown(Shutdown::Write));
+        assert!(read_to_end(&server) == input, "case {case} changed the input");
+        assert!(read_to_end(&client) == output, "case {case} changed the output");
+    }
+}
+
+#[test]
+fn reset_connection_yields_its_input_and_then_the_error() {
+    let Some(network) = Network::create() else { return };
+    let (mut client, server) = network.connect_client(SERVER_IPS[0]);
+    client.write_all(b"last").unwrap();
+    crate::syscalls::disconnect_socket(&client).unwrap();
+    while Flow::from_socket(&server).is_some() {
+        wait_for_segments();
+    }
+    let mut bytes = Vec::new();
+    let error = network.replace_socket(server).read_to_end(&mut bytes).unwrap_err();
+    assert_eq!((&bytes[..], error.kind()), (&b"last"[..], ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn input_after_an_urgent_byte_is_exported() {
+    let Some(network) = Network::create() else { return };
+    let (mut client, server) = network.connect_client(SERVER_IPS[0]);
+    client.write_all(b"ab").unwrap();
+    SockRef::from(&client).send_out_of_band(b"c").unwrap();
+    client.write_all(b"de").unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    wait_for_segments();
+    assert_eq!(read_to_end(network.replace_socket(server)), b"abcde");
+}
+
+#[test]
+fn exported_socket_resumes_after_an_abort() {
+    let Some(network) = Network::create() else { return };
+    let (client, server) = network.connect_client(SERVER_IPS[0]);
+    let (output, flow) = (fill_socket(&server, 1 << 20), Flow::from_socket(&server));
+    network.set_fenced(flow, true);
+    export_socket(&server).unwrap();
+    network.set_fenced(flow, false);
+    resume_socket(&server, true).unwrap();
+    server.shutdown(Shutdown::Write).unwrap();
+    assert!(read_to_end(&client) == output);
+}
