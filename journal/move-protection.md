@@ -66,3 +66,17 @@ And judging each move by itself let a policy's move block an evacuation behind i
 - `tools/splice-sim/tests/isolated_host_model.rs` has 1,280 states, and a counterexample for each of four removed rules. Its timeouts are exact, so it says nothing about late answers.
 - `splice-sim --replicas --move-faults --isolated-hosts` cuts one host off, except from control, at a random step.
 - `tests/faults/test_protected_moves.py` does that on real processes, for 8 steps and 4 roles.
+
+## A replica on an evacuated host
+
+An evacuation released every replica on its host at once. With three hosts of two slots and three protected services, it
+exited 0, and one service stayed unprotected for good.
+
+| option | result |
+|---|---|
+| Check for room when the command is applied | The log has no heartbeats, so it cannot know live hosts or free memory, and two evacuations count the same slot. |
+| Fail the evacuation if no new replica is in sync in time | The answer is true, but the protection is already gone. |
+| Move the holder, which builds a new pair before the old one ends | No unprotected moment, but it stalls the clients of a host that is not being patched, and needs two free slots instead of one. |
+| The scheduler releases each replica when it can reserve a host for the next | Chosen. It also paces the releases by the move budgets, so fewer services are unprotected at a time. |
+
+A service is still unprotected while its new replica starts and copies. Closing that gap needs a holder that feeds two replicas.

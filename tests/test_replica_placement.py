@@ -50,6 +50,34 @@ def test_replica_uses_another_domain_and_is_reported_when_none_is_left(tmp_path:
         wait_until(lambda: read_leader_metric(cluster, "takeovers_total") == 1, "the takeover")
 
 
+def test_evacuation_keeps_a_replica_for_which_no_host_has_room(tmp_path: Path) -> None:
+    options = ["--set=agent.max_instances=2", "--set=control.scheduler.queue_timeout_ms=3000"]
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=3", *options) as cluster:
+        for index in range(3):
+            definition = [f"--listen=tcp://0.0.0.0:{10000 + index}", f"--host=host-{index + 1}"]
+            cluster.run_command(
+                "service", "create", f"game-{index}", *definition, "--", *LEDGER_COMMAND
+            )
+        cluster.run_command("service", "update", "game-0", "--replicas=1")
+        [replica] = wait_for_protection(cluster, "game-0")["replicas"]
+        # The holder beside the replica leaves, and the last free slots are taken.
+        cluster.run_command("service", "delete", f"game-{int(replica['host'][-1]) - 1}")
+        for index, host in enumerate(sorted({"host-1", "host-2", "host-3"} - {replica["host"]})):
+            definition = [f"--listen=tcp://0.0.0.0:{10003 + index}", f"--host={host}"]
+            cluster.run_command(
+                "service", "create", f"filler-{index}", *definition, "--", *LEDGER_COMMAND
+            )
+
+        result = cluster.run_command("host", "evacuate", replica["host"], check=False)
+        assert result.returncode == 1
+        assert "its replica stays on the host" in result.stdout + result.stderr
+        [kept_replica] = wait_for_protection(cluster, "game-0")["replicas"]
+        assert kept_replica["pid"] == replica["pid"]
+
+        cluster.run_command("host", "evacuate", replica["host"], "--force")
+        assert cluster.run_json("status")["unprotected_service_count"] == 1
+
+
 def test_files_and_templates_ask_for_replicas(cluster: Cluster, tmp_path: Path) -> None:
     file = tmp_path / "services.yaml"
     listen = f"tcp://0.0.0.0:{cluster.allocate_port()}"

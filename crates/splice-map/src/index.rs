@@ -173,6 +173,7 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
             || has_unindexed_move
             || service.get_open_trial().is_some()
             || service.replication.is_changing()
+            || !service.evacuations.is_empty()
             || service.replication.promotion_version.is_some()
             || service.redirects.route_version.is_some())
 }

@@ -303,7 +303,7 @@ impl RouteMap {
 
     /// Releases the replicas on `host`. The scheduler rebuilds them elsewhere. That of a terminating
     /// holder stays until its move ends.
-    pub(super) fn release_host_replicas(&mut self, host: &str) {
+    pub(super) fn release_host_replicas(&mut self, host: &str, force: bool) {
         let replicas: Vec<_> = (self.iter_host_instances(host))
             .filter(|(service, it)| service.is_any_replica(it.id()))
             .map(|(service, it)| (service.id(), service.is_next_replica(it.id())))
@@ -312,6 +312,7 @@ impl RouteMap {
             self.update_service(service_id, |service, cluster| match is_next {
                 true => service.drop_next_replica(),
                 false if cluster.is_version_4() && service.is_replica_last_resort() => {}
+                false if !force && service.must_await_replica_room(cluster) => {}
                 false => service.release_replica(cluster),
             });
         }

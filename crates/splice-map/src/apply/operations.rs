@@ -94,7 +94,7 @@ impl RouteMap {
         let is_cordoned = self.cluster.get_host(&host)?.is_cordoned;
         self.cordon_host(&host, is_cordoned || !dry_run)?;
         if !dry_run {
-            self.release_host_replicas(&host);
+            self.release_host_replicas(&host, force);
         }
         let replicated_ids: Vec<_> = (self.iter_host_instances(&host))
             .filter(|(it, instance)| it.is_replica(instance.id()) && self.cluster.is_version_4())
@@ -109,8 +109,9 @@ impl RouteMap {
         let plan = self.start_operation(requests, &options);
         if let Some(operation_id) = plan.operation_id {
             for service_id in replicated_ids {
-                self.update_service(service_id, |service, _| {
-                    service.evacuations.push(PendingEvacuation { operation_id, force })
+                self.update_service(service_id, |service, cluster| {
+                    let awaits_room = !force && service.must_await_replica_room(cluster);
+                    service.evacuations.push(PendingEvacuation { operation_id, force, awaits_room })
                 });
             }
         }

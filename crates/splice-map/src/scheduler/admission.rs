@@ -14,6 +14,7 @@ use super::{
     Observation,
     canaries::{CanarySelector, ProvenBatches},
     capacity::{Blocker, Capacity, Exemption, RATE_WINDOW_MS, require},
+    evacuated_replicas::plan_evacuated_replicas,
     replicas::plan_replicas,
     reservations::Reservations,
 };
@@ -55,7 +56,8 @@ pub(super) fn plan_admissions(
     let has_work = launches.peek().is_some()
         || queue_heads.any(|((due_at_ms, _), _)| *due_at_ms <= now_ms)
         || observation.iter_due_replicas().next().is_some()
-        || (should_scan && !map.index.moves.is_empty());
+        || (should_scan && !map.index.moves.is_empty())
+        || observation.iter_evacuated_replicas().next().is_some();
     if !has_work {
         return false;
     }
@@ -92,6 +94,7 @@ pub(super) fn plan_admissions(
     let is_waiting =
         |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
+    plan_evacuated_replicas(observation, &mut admission.capacity, admission.decisions);
     if should_scan {
         admission.scan_queued_moves(&admitted);
         if admitted.is_empty() {

@@ -7,6 +7,7 @@ mod canaries;
 mod capacity;
 mod client_errors;
 mod config;
+mod evacuated_replicas;
 mod gateway_expiry;
 mod health;
 mod host_probes;

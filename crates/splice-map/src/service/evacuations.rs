@@ -1,10 +1,15 @@
 //! An evacuation waits for each replica that it releases, because that one may be promoted instead.
+//! Unless it is forced, it releases a replica only when another host has room for a new one.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{MoveRequest, OperationId};
 
 use super::{MoveGoal, MoveSchedule, ServiceRecord};
-use crate::state::{Cluster, count_failure};
+use crate::{
+    Since5,
+    state::{Cluster, count_failure},
+};
 
 const UNANSWERED_RELEASE_REASON: &str =
     "its holder does not answer control, so its replica stays on the host; force drops the replica";
@@ -20,9 +25,50 @@ const OLD_HOLDER_REASON: &str = "its holder does not answer control, and its lib
 pub(crate) struct PendingEvacuation {
     pub operation_id: OperationId,
     pub force: bool,
+    /// The scheduler decides when the replica is released.
+    #[serde(with = "As::<Since5>")]
+    pub awaits_room: bool,
 }
 
 impl ServiceRecord {
+    /// Returns whether an unforced evacuation keeps the replica until another host has room. No wait
+    /// would protect the service if it leaves no two hosts.
+    pub fn must_await_replica_room(&self, cluster: &Cluster) -> bool {
+        cluster.is_version_5()
+            && self.replication.is_in_sync()
+            && !self.is_replica_last_resort()
+            && cluster.has_hosts_for_replica()
+    }
+
+    /// Returns the oldest evacuation that has not yet released the replica for lack of room.
+    pub fn find_evacuation_awaiting_room(&self) -> Option<OperationId> {
+        let evacuation = self.evacuations.iter().find(|it| it.awaits_room)?;
+        (!self.replication.get_query().is_some_and(|query| query.is_release_requested))
+            .then_some(evacuation.operation_id)
+    }
+
+    pub(super) fn retain_evacuated_replica(
+        &mut self,
+        operation_id: OperationId,
+        waiting_for: &str,
+        cluster: &mut Cluster,
+    ) {
+        let reason = format!(
+            "its replica stays on the host, because a new one would wait for {waiting_for}; force \
+             drops the replica"
+        );
+        self.evacuations.retain(|it| it.operation_id != operation_id);
+        self.fail_evacuation(operation_id, &reason, cluster);
+    }
+
+    fn fail_evacuation(&self, operation_id: OperationId, reason: &str, cluster: &mut Cluster) {
+        let operation = cluster.operations.get_mut(&operation_id);
+        if let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) {
+            count_failure(operation, &self.spec.name, Some(reason), false);
+            cluster.finish_unwatched_operation(operation_id);
+        }
+    }
+
     /// Once the replica is dropped or promoted, queues the move that each evacuation still needs.
     pub(super) fn advance_evacuations(&mut self, cluster: &mut Cluster) {
         if self.replication.get_query().is_some_and(|query| query.is_release_requested)
@@ -30,7 +76,8 @@ impl ServiceRecord {
         {
             return;
         }
-        for PendingEvacuation { operation_id, force } in std::mem::take(&mut self.evacuations) {
+        for evacuation in std::mem::take(&mut self.evacuations) {
+            let PendingEvacuation { operation_id, force, awaits_room } = evacuation;
             // A record from a backup can name an operation that has finished since.
             let operation = cluster.operations.get_mut(&operation_id);
             let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) else {
@@ -48,8 +95,10 @@ impl ServiceRecord {
                 self.enqueue_move(request, schedule, cluster);
             } else if self.get_replica().is_some_and(|it| Some(&it.host) == operation.host.as_ref())
             {
-                count_failure(operation, &self.spec.name, Some(TERMINATING_HOLDER_REASON), false);
-                cluster.finish_unwatched_operation(operation_id);
+                match awaits_room {
+                    true => self.evacuations.push(evacuation),
+                    false => self.fail_evacuation(operation_id, TERMINATING_HOLDER_REASON, cluster),
+                }
             } else {
                 cluster.reduce_move_count(operation_id);
             }
@@ -76,11 +125,7 @@ impl ServiceRecord {
             UNANSWERED_RELEASE_REASON
         };
         for PendingEvacuation { operation_id, .. } in std::mem::take(&mut self.evacuations) {
-            let operation = cluster.operations.get_mut(&operation_id);
-            if let Some(operation) = operation.filter(|it| it.finished_at_ms.is_none()) {
-                count_failure(operation, &self.spec.name, Some(reason), false);
-                cluster.finish_unwatched_operation(operation_id);
-            }
+            self.fail_evacuation(operation_id, reason, cluster);
         }
     }
 

@@ -22,7 +22,7 @@ const FORCE_HINT: &str = "only a forced move gives up the replica";
 
 impl Cluster {
     /// Returns whether two uncordoned hosts, live or not, could take a holder and its replica.
-    fn has_hosts_for_replica(&self) -> bool {
+    pub fn has_hosts_for_replica(&self) -> bool {
         let domains = self.hosts.values().map(|it| &it.registration.failure_domain);
         let has_domains = domains.collect::<BTreeSet<_>>().len() > 1;
         let mut hosts = self.hosts.values().filter(|host| !host.is_cordoned);

@@ -194,6 +194,7 @@ fn acknowledgements_do_not_cancel_a_release_before_or_after_a_request() {
             } else {
                 let host = host.clone();
                 fleet.start_operation(Command::Evacuate { host, request: Default::default() });
+                fleet.tick();
             }
         }
         acknowledge_query(&mut fleet, replica.instance_id);
@@ -769,6 +770,25 @@ fn evacuation_of_a_replica_ends_with_its_drop_or_a_cancellation() {
             [u32::from(should_cancel); 2]
         );
     }
+}
+
+#[test]
+fn evacuation_releases_only_the_replicas_for_which_a_host_has_room() {
+    let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+    create_services(&mut fleet, 3, Some("h0"));
+    run_until_protected(&mut fleet);
+    let registration =
+        HostRegistration { max_instances: Some(2), ..build_registration("10.2.0.0/16:7000") };
+    fleet.apply(Command::RegisterHost { name: "h2".to_owned(), registration }).unwrap();
+    let id = start_evacuation(&mut fleet, "h1");
+    fleet.run_for(SchedulerConfig::default().queue_timeout_ms + 1_000);
+    let operation = fleet.map.get_operation(id).unwrap();
+    assert!(operation.finished_at_ms.is_some() && operation.failed_count == 1, "{operation:?}");
+    assert_contains(Some(operation.failures[0].reason.clone()), "max_instances");
+    assert_eq!(fleet.get_status().unprotected_service_count, 0);
+    let mut hosts = ["s0", "s1", "s2"].map(|name| get_replica_host(&fleet, name));
+    hosts.sort();
+    assert_eq!(hosts, ["h1", "h2", "h2"]);
 }
 
 #[test]

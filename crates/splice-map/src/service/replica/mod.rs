@@ -9,7 +9,7 @@ mod query;
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::ReplicaState;
+use splice_api::{OperationId, ReplicaState};
 use splice_proto::{
     id::{Epoch, InstanceId, MapVersion},
     route::Placement,
@@ -133,6 +133,15 @@ pub enum ReplicaStep {
     ExpireRelease {
         query: MapVersion,
     },
+    /// Releases the evacuated replica of `epoch`, because another host has room for its successor.
+    Vacate {
+        epoch: Epoch,
+    },
+    /// Keeps the evacuated replica, and fails the evacuation, because a new replica would wait for `waiting_for`.
+    Retain {
+        operation_id: OperationId,
+        waiting_for: String,
+    },
 }
 
 impl Replication {
@@ -247,6 +256,18 @@ impl ServiceRecord {
             ReplicaStep::Promote { epoch, reason } => {
                 if self.replication.find_replica(epoch).is_some() {
                     self.promote_replica(&reason, cluster);
+                }
+            }
+            ReplicaStep::Vacate { epoch } => {
+                if self.find_evacuation_awaiting_room().is_some()
+                    && self.replication.find_replica(epoch).is_some()
+                {
+                    self.release_replica(cluster);
+                }
+            }
+            ReplicaStep::Retain { operation_id, waiting_for } => {
+                if self.find_evacuation_awaiting_room() == Some(operation_id) {
+                    self.retain_evacuated_replica(operation_id, &waiting_for, cluster);
                 }
             }
             ReplicaStep::ExpireRelease { query } => {

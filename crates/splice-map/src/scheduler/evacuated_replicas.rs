@@ -1,0 +1,61 @@
+//! Releases the replicas of evacuated hosts, each when a new one can start at once.
+
+use super::{
+    Observation,
+    capacity::{Blocker, Capacity},
+};
+use crate::{Decision, ReplicaStep, service::ServiceRecord};
+
+impl<'a> Observation<'a> {
+    pub fn iter_evacuated_replicas(self) -> impl Iterator<Item = &'a ServiceRecord> {
+        self.map.iter_in_transition().filter(|service| !service.evacuations.is_empty())
+    }
+}
+
+/// Call it after the missing replicas and the admitted moves have taken their `capacity`.
+pub(super) fn plan_evacuated_replicas<'a>(
+    observation: Observation<'a>,
+    capacity: &mut Capacity<'a>,
+    decisions: &mut Vec<Decision>,
+) {
+    let (waiting, released): (Vec<_>, Vec<_>) = (observation.iter_evacuated_replicas())
+        .partition(|service| service.find_evacuation_awaiting_room().is_some());
+    // These get their new replicas as soon as their holders answer.
+    for service in released {
+        capacity.reserve_replica(service).ok();
+    }
+    decisions.extend(waiting.into_iter().filter_map(|service| {
+        let step = plan_release(observation, capacity, service)?;
+        Some(Decision::Replicate { service_id: service.id(), step })
+    }));
+}
+
+fn plan_release<'a>(
+    observation: Observation<'a>,
+    capacity: &mut Capacity<'a>,
+    service: &'a ServiceRecord,
+) -> Option<ReplicaStep> {
+    let cluster = &observation.map.cluster;
+    let operation_id = service.find_evacuation_awaiting_room()?;
+    // A move replaces the replica, and needs the old one until then.
+    if service.get_active_move().is_some() || service.is_replica_last_resort() {
+        return None;
+    }
+    let epoch = service.replication.replica.as_ref()?.placement.epoch;
+    if !service.must_await_replica_room(cluster) {
+        return Some(ReplicaStep::Vacate { epoch });
+    }
+    let started_at_ms = cluster.operations.get(&operation_id)?.started_at_ms;
+    match capacity.reserve_replica(service) {
+        Ok(_) => Some(ReplicaStep::Vacate { epoch }),
+        Err(
+            Blocker::FleetBudget
+            | Blocker::GroupBudget(_)
+            | Blocker::HostBudget(_)
+            | Blocker::TransferBudget(_),
+        ) => None,
+        Err(blocker) => observation
+            .has_elapsed(started_at_ms, observation.config.queue_timeout_ms)
+            .then(|| ReplicaStep::Retain { operation_id, waiting_for: blocker.to_string() }),
+    }
+}
