@@ -17,6 +17,8 @@ pub struct ProgramOptions {
     pub init_pid: i32,
     /// The directory that the agent made for this instance, as the program names it.
     pub working_directory: Option<PathBuf>,
+    /// The same directory, as the caller names it.
+    pub host_working_directory: Option<PathBuf>,
     pub paths: PathOptions,
     pub create_socket: SocketFactory,
 }
@@ -35,8 +37,7 @@ pub struct PathOptions {
     pub persistent: Vec<PathBuf>,
 }
 
-/// A process tree that can move. Keep it until the tree has exited: its thread answers the
-/// program's seccomp notifications, and those system calls fail without it.
+/// A process tree that can move. A thread of the engine traces it until it has exited.
 ///
 /// It holds duplicates of the program's standard streams.
 #[derive(Clone)]

@@ -11,6 +11,7 @@ use std::{
     },
     path::PathBuf,
     process::Command,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -43,6 +44,8 @@ const ROOT_CAPABILITIES: CapabilitySet = CapabilitySet::CHOWN
     .union(CapabilitySet::NET_BIND_SERVICE)
     .union(CapabilitySet::SYS_CHROOT);
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+/// A tracer hides an exit until it has seen it.
+const TRACER_TIMEOUT: Duration = Duration::from_secs(1);
 const WAIT_STATUS_CORE_FLAG: i32 = 0x80;
 
 /// A process to start. It leads its own process group, reads `/dev/null`, and has the caller's
@@ -83,8 +86,15 @@ pub(crate) fn spawn_process(
 /// Returns the status of a child that has exited, in the encoding of `wait`.
 pub(crate) fn reap_process(pidfd: BorrowedFd<'_>) -> Result<i32> {
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
-    // A tracer hides the exit until it has seen it, and only SIGKILL ends a stopped tracee.
-    let Some(status) = waitid(WaitId::PidFd(pidfd), options)? else { return Ok(libc::SIGKILL) };
+    let deadline = Instant::now() + TRACER_TIMEOUT;
+    let status = loop {
+        match waitid(WaitId::PidFd(pidfd), options)? {
+            Some(status) => break status,
+            // A tracer that is busy with a move has stopped the process, so only SIGKILL can have ended it.
+            None if Instant::now() > deadline => return Ok(libc::SIGKILL),
+            None => std::thread::sleep(Duration::from_micros(200)),
+        }
+    };
     let core_flag = if status.dumped() { WAIT_STATUS_CORE_FLAG } else { 0 };
     let signal = status.terminating_signal().unwrap_or(0);
     Ok(status.exit_status().map_or(signal | core_flag, |code| code << 8))

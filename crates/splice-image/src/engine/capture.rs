@@ -76,7 +76,7 @@ pub(crate) fn run_source(
             Ok(())
         }
         result => {
-            if let Err(error) = capture.remove_control_areas() {
+            if let Err(error) = capture.run_as_tracer(Capture::remove_control_areas) {
                 tracing::debug!("the control areas remain until the next move: {error:#}");
             }
             let root = &program.get_launch().map_err(convert_error)?.root;
@@ -102,7 +102,7 @@ struct Capture<'a> {
     table: Table,
     last_stop: Option<Instant>,
     stop_interval: Duration,
-    /// Threads may be seized and not stopped. Only the end of this thread releases them.
+    /// Another stop would take as long to fail.
     has_failed_stop: bool,
 }
 
@@ -136,7 +136,8 @@ impl Capture<'_> {
             }
         };
         let relayed = sockets.iter().map(|socket| (socket.key, socket.fd)).collect();
-        let tree = self.retry_refusals(|capture| capture.freeze_program(&relayed))?;
+        let tree =
+            self.retry_refusals(|capture| capture.run_as_tracer(|it| it.freeze_program(&relayed)))?;
         self.events.send(SourceEvent::Frozen);
         Ok(matches!(commands.recv(), Ok(SourceCommand::Release)).then_some(tree))
     }
@@ -154,6 +155,12 @@ impl Capture<'_> {
             }
         }
         attempt(self)
+    }
+
+    /// Only the supervisor's thread can stop the program, or run a batch in it.
+    fn run_as_tracer<T: Send>(&mut self, function: impl FnOnce(&mut Self) -> T + Send) -> T {
+        let program = self.program;
+        program.supervisor.run(|| function(self))
     }
 
     fn send_header(&self) -> Result<()> {
@@ -191,7 +198,9 @@ impl Capture<'_> {
             self.files.add_large_files(&list_processes(self.program));
         }
         if self.last_stop.is_none_or(|time| time.elapsed() > self.stop_interval) {
-            self.retry_refusals(Self::update_skeleton)?;
+            let (table, fd_limits) =
+                self.retry_refusals(|it| it.run_as_tracer(Self::scan_skeleton))?;
+            self.send_table(table, fd_limits)?;
         }
         self.tracked.send_memory(self.files, self.writer, None)?;
         Ok(convergence.summarize_round(self.writer.take_byte_count(), start.elapsed()))
@@ -242,12 +251,12 @@ impl Capture<'_> {
         Ok(())
     }
 
-    /// Sends what the target builds ahead. Refusals wait for the freeze, as their causes may end.
-    fn update_skeleton(&mut self) -> Result<()> {
+    /// Returns what the target builds ahead. Refusals wait for the freeze, as their causes may end.
+    fn scan_skeleton(&mut self) -> Result<(Table, Vec<(i32, i32)>)> {
         let start = Instant::now();
         let tree = self.stop_and_send_tree(false)?;
         let (refusals, features) =
-            (RefusalList::default(), self.program.observations.lock().features.clone());
+            (RefusalList::default(), self.program.monitor.observations.lock().features.clone());
         let scanner = Scanner {
             program: self.program,
             files: self.files,
@@ -269,7 +278,7 @@ impl Capture<'_> {
         tracing::debug!(duration = ?start.elapsed(), "stopped the program to update the skeleton");
         self.last_stop = Some(Instant::now());
         self.stop_interval = MIN_STOP_INTERVAL.max(start.elapsed() * RUN_TIME_FACTOR);
-        self.send_table(table, fd_limits)
+        Ok((table, fd_limits))
     }
 
     /// Memory, descriptors and threads are read concurrently. After an error the program runs.
@@ -278,7 +287,7 @@ impl Capture<'_> {
         let tree = self.stop_and_send_tree(true)?;
         let stop_time = start.elapsed();
         let (refusals, features) =
-            (RefusalList::default(), self.program.observations.lock().features.clone());
+            (RefusalList::default(), self.program.monitor.observations.lock().features.clone());
         let Self { program, files, writer, clocks, ref tracked, ref calls, ref mut tracer, .. } =
             *self;
         let scanner = Scanner {

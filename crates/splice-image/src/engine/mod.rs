@@ -19,6 +19,7 @@ mod restore;
 mod seccomp;
 mod skeleton;
 mod stop;
+mod supervisor;
 mod survey;
 mod sys;
 mod threads;

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::sys::ptrace;
+use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SocketFlags, SocketType};
@@ -16,24 +18,24 @@ use super::host::list_cpu_features;
 use super::process::Process;
 use super::process_state::InheritedSettings;
 use super::seccomp::filter::FILTER;
-use super::seccomp::monitor::{Observations, answer_notifications};
+use super::seccomp::monitor::Monitor;
+use super::supervisor::Supervisor;
 use super::survey;
 use super::sys::seccomp::install_filter;
 use super::threads::interrupted::InterruptedCalls;
 use super::threads::scheduling::Scheduling;
+use super::tracer::TRACE_OPTIONS;
 use crate::{HostRequirements, ProgramOptions, Refusal};
 
 pub(crate) struct ProgramState {
     pub options: ProgramOptions,
-    launch: Arc<OnceLock<Launch>>,
-    pub observations: Arc<Mutex<Observations>>,
+    pub monitor: Arc<Monitor>,
+    pub supervisor: Supervisor,
     /// The features of the host on which the program started.
     pub cpu_features: BTreeSet<String>,
     pub file_hashes: HashCache,
     /// The source's thread holds the lock throughout, so a move waits for the previous one's end.
     pub interrupted_calls: Mutex<InterruptedCalls>,
-    /// Closing it ends the monitor's thread.
-    _monitor_guard: io::PipeWriter,
 }
 
 /// The root process at its `execve`. What the program has not changed since belongs to the host,
@@ -48,15 +50,15 @@ pub struct Launch {
 }
 
 /// Call this in a new root process, as the last step before `execve`. It installs the seccomp
-/// filter, and waits until the other end of `channel` has its listener.
+/// filter, and waits until the other end of `channel` traces it.
 ///
 /// It does not allocate if [`Program::prepare`](crate::Program::prepare) ran before the `fork`.
 pub fn run_exec_hook(channel: BorrowedFd<'_>) -> io::Result<()> {
-    let listener = install_filter(&FILTER)?;
+    install_filter(&FILTER)?;
     let (stdin, stdout, stderr) =
         (rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr());
-    let fds = [listener.as_fd(), stdin, stdout, stderr];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+    let fds = [stdin, stdout, stderr];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&fds));
     let is_root_user = [rustix::process::geteuid().is_root().into()];
@@ -70,54 +72,52 @@ pub fn run_exec_hook(channel: BorrowedFd<'_>) -> io::Result<()> {
 impl ProgramState {
     pub(crate) fn prepare(options: ProgramOptions) -> io::Result<(Self, OwnedFd)> {
         let (state, channel, hook_channel) = Self::create(options, list_cpu_features())?;
-        let (launch, observations) = (state.launch.clone(), state.observations.clone());
-        spawn_monitor(move || match channel.receive_launch(&launch, |_| Ok(())) {
-            Ok(listener) => channel.run_monitor(&listener, &launch, &observations),
-            Err(error) => tracing::debug!("the program did not start: {error:#}"),
+        let (monitor, supervisor) = (state.monitor.clone(), state.supervisor.clone());
+        let options = state.options.clone();
+        std::thread::Builder::new().name("image-tracer".into()).spawn(move || {
+            if let Err(error) = receive_launch(channel, options, &monitor) {
+                tracing::debug!("the program did not start: {error:#}");
+            }
+            supervisor.serve_tracees(&monitor);
         })?;
         Ok((state, hook_channel))
     }
 
-    /// Passes the hook's channel to `spawn`, and calls `attach` before the new process continues.
+    /// Passes the hook's channel to `spawn`. The calling thread becomes the new process's tracer.
     pub(super) fn launch_skeleton(
         options: ProgramOptions,
         cpu_features: BTreeSet<String>,
         spawn: impl FnOnce(OwnedFd),
-        attach: impl FnOnce(&Process) -> Result<()>,
     ) -> Result<Self> {
         let (state, channel, hook_channel) = Self::create(options, cpu_features)?;
         spawn(hook_channel);
-        let listener = channel.receive_launch(&state.launch, attach)?;
-        let (launch, observations) = (state.launch.clone(), state.observations.clone());
-        spawn_monitor(move || channel.run_monitor(&listener, &launch, &observations))?;
+        receive_launch(channel, state.options.clone(), &state.monitor)?;
         Ok(state)
     }
 
+    /// Also returns the engine's and the hook's end of the channel to [`run_exec_hook`].
     fn create(
         options: ProgramOptions,
         cpu_features: BTreeSet<String>,
-    ) -> io::Result<(Self, LaunchChannel, OwnedFd)> {
+    ) -> io::Result<(Self, OwnedFd, OwnedFd)> {
         LazyLock::force(&FILTER);
         let family = net::AddressFamily::UNIX;
-        let (socket, hook_channel) =
+        let (channel, hook_channel) =
             net::socketpair(family, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        net::sockopt::set_socket_passcred(&socket, true)?;
-        let (stop_signal, monitor_guard) = io::pipe()?;
-        let channel = LaunchChannel { socket, stop_signal, options: options.clone() };
+        net::sockopt::set_socket_passcred(&channel, true)?;
         let state = Self {
             options,
-            launch: Arc::default(),
-            observations: Arc::default(),
+            monitor: Arc::default(),
+            supervisor: Supervisor::default(),
             cpu_features,
             file_hashes: HashCache::default(),
             interrupted_calls: Mutex::default(),
-            _monitor_guard: monitor_guard,
         };
         Ok((state, channel, hook_channel))
     }
 
     pub(super) fn get_launch(&self) -> Result<&Launch> {
-        self.launch.get().context("the program has not started")
+        self.monitor.launch.get().context("the program has not started")
     }
 
     pub(crate) fn list_refusals(&self) -> Vec<Refusal> {
@@ -130,66 +130,37 @@ impl ProgramState {
     }
 }
 
-fn spawn_monitor(function: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    std::thread::Builder::new().name("image-monitor".into()).spawn(function).map(drop)
-}
-
-/// The engine's end of the channel to [`run_exec_hook`].
-struct LaunchChannel {
-    socket: OwnedFd,
-    stop_signal: io::PipeReader,
-    options: ProgramOptions,
-}
-
-impl LaunchChannel {
-    fn run_monitor(
-        &self,
-        listener: &OwnedFd,
-        launch: &OnceLock<Launch>,
-        observations: &Mutex<Observations>,
-    ) {
-        let write_log = &launch.get().expect("the listener comes with the launch").write_log;
-        answer_notifications(listener, &self.stop_signal, observations, write_log);
-    }
-
-    /// Sets `launch`, lets the process continue, and returns its filter's listener.
-    fn receive_launch(
-        &self,
-        launch: &OnceLock<Launch>,
-        attach: impl FnOnce(&Process) -> Result<()>,
-    ) -> Result<OwnedFd> {
-        let mut space =
-            [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4), ScmCredentials(1))];
-        let (mut control, mut is_root_user) = (RecvAncillaryBuffer::new(&mut space), [0]);
-        let message = rustix::io::retry_on_intr(|| {
-            let buffers = &mut [IoSliceMut::new(&mut is_root_user)];
-            net::recvmsg(&self.socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)
-        })?;
-        ensure!(message.bytes == 1, "the root process ended before its execve");
-        let (mut fds, mut host_pid) = (Vec::new(), None);
-        for message in control.drain() {
-            match message {
-                RecvAncillaryMessage::ScmRights(received) => fds.extend(received),
-                RecvAncillaryMessage::ScmCredentials(sender) => host_pid = Some(sender.pid),
-                _ => {}
-            }
+/// Seizes the process that runs [`run_exec_hook`], sets the launch, and lets the process continue.
+fn receive_launch(channel: OwnedFd, options: ProgramOptions, monitor: &Monitor) -> Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3), ScmCredentials(1))];
+    let (mut control, mut is_root_user) = (RecvAncillaryBuffer::new(&mut space), [0]);
+    let message = rustix::io::retry_on_intr(|| {
+        let buffers = &mut [IoSliceMut::new(&mut is_root_user)];
+        net::recvmsg(&channel, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)
+    })?;
+    ensure!(message.bytes == 1, "the root process ended before its execve");
+    let (mut fds, mut host_pid) = (Vec::new(), None);
+    for message in control.drain() {
+        match message {
+            RecvAncillaryMessage::ScmRights(received) => fds.extend(received),
+            RecvAncillaryMessage::ScmCredentials(sender) => host_pid = Some(sender.pid),
+            _ => {}
         }
-        let (Ok([listener, stdin, stdout, stderr]), Some(host_pid)) =
-            (<[OwnedFd; 4]>::try_from(fds), host_pid)
-        else {
-            bail!("the root process sent no descriptors or no credentials");
-        };
-        let root = Arc::new(Process::open(host_pid.as_raw_pid())?);
-        attach(&root)?;
-        let _ = launch.set(Launch {
-            standard_streams: [stdin, stdout, stderr],
-            is_root_user: is_root_user == [1],
-            scheduling: Scheduling::read(root.host_pid)?,
-            settings: InheritedSettings::read(&root)?,
-            write_log: WriteLog::new(RootDirectory::open(&root)?, self.options.clone()).into(),
-            root,
-        });
-        net::send(&self.socket, &[1], SendFlags::NOSIGNAL)?;
-        Ok(listener)
     }
+    let (Ok([stdin, stdout, stderr]), Some(host_pid)) = (<[OwnedFd; 3]>::try_from(fds), host_pid)
+    else {
+        bail!("the root process sent no descriptors or no credentials");
+    };
+    let root = Arc::new(Process::open(host_pid.as_raw_pid())?);
+    ptrace::seize(Pid::from_raw(root.host_pid), TRACE_OPTIONS).context("trace the program")?;
+    let _ = monitor.launch.set(Launch {
+        standard_streams: [stdin, stdout, stderr],
+        is_root_user: is_root_user == [1],
+        scheduling: Scheduling::read(root.host_pid)?,
+        settings: InheritedSettings::read(&root)?,
+        write_log: WriteLog::new(RootDirectory::open(&root)?, options).into(),
+        root,
+    });
+    net::send(&channel, &[1], SendFlags::NOSIGNAL)?;
+    Ok(())
 }

@@ -20,7 +20,7 @@ use super::host::HostIdentity;
 use super::memory::layout::LayoutUpdate;
 use super::memory::ranges::Range;
 use super::process_state::{ProcessState, Registrations};
-use super::seccomp::monitor::UsedFeatures;
+use super::seccomp::observations::UsedFeatures;
 use super::threads::state::ThreadState;
 use super::tree::TreeUpdate;
 use crate::events::EventSender;

@@ -1,4 +1,4 @@
-//! The target's thread: applies records to a skeleton, and resumes it on request.
+//! The target's thread: applies records to a skeleton, resumes it, and then supervises it.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
@@ -6,13 +6,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use nix::sys::ptrace;
-use nix::unistd::Pid;
+
 use syscalls::Sysno;
 
 use super::batch::{Batch, words};
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
-use super::files::{DirectoryTarget, FileResolver, TemporaryTarget};
+use super::files::{DirectoryTarget, FileResolver};
 use super::host::{HostIdentity, list_cpu_features};
 use super::memory::pages::write_pages;
 use super::memory::vdso::VdsoRedirection;
@@ -20,7 +19,7 @@ use super::process_state::ProcessState;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
 use super::refusals::{convert_error, explain_error};
-use super::skeleton::{Skeleton, TRACE_OPTIONS};
+use super::skeleton::Skeleton;
 use super::sys::ptrace::get_extended_state;
 use super::threads::interrupted::find_interrupted_connect;
 use super::threads::state::ThreadState;
@@ -42,7 +41,7 @@ pub(crate) fn run_target(
         applied_bytes: 0,
     };
     // The source stays paused until it has the error, so the error precedes the skeleton's teardown.
-    let (mut restorer, mut directory, mut temporary) = (None, None, None);
+    let (mut restorer, mut remainder) = (None, None);
     let result = Restorer::start(options, &mut input).and_then(|started| {
         let root = started.program.get_launch()?.root.clone();
         restorer
@@ -57,8 +56,7 @@ pub(crate) fn run_target(
             "a record follows the last one"
         );
         let restorer = restorer.take().expect("it has staged");
-        directory = restorer.directory;
-        temporary = Some(restorer.files.temporary);
+        remainder = Some((restorer.program, restorer.directory, restorer.files.temporary));
         restorer.skeleton.resume_all()
     });
     events.send(result.map_or_else(
@@ -66,8 +64,16 @@ pub(crate) fn run_target(
         |()| TargetEvent::Activated,
     ));
     // After the release, these files are the service's even if the program could not resume.
-    temporary.into_iter().for_each(TemporaryTarget::commit);
-    directory.into_iter().for_each(DirectoryTarget::commit);
+    let Some((program, directory, temporary)) = remainder else { return };
+    let (supervisor, monitor) = (program.supervisor.clone(), program.monitor.clone());
+    drop(program);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            temporary.commit();
+            directory.map(DirectoryTarget::commit)
+        });
+        supervisor.serve_tracees(&monitor);
+    });
 }
 
 struct RecordInput<'a> {
@@ -123,21 +129,14 @@ impl Restorer {
             bail!("the image has no header")
         };
         let clocks = ClockOffsets::continue_from(clocks);
-        let program = ProgramState::launch_skeleton(
-            options,
-            host.cpu_features.clone(),
-            |channel| {
+        let program =
+            ProgramState::launch_skeleton(options, host.cpu_features.clone(), |channel| {
                 _ = input.events.send(TargetEvent::Spawn {
                     pid: root_pid,
                     clock_offsets: clocks,
                     channel,
                 })
-            },
-            |root| {
-                ptrace::seize(Pid::from_raw(root.host_pid), TRACE_OPTIONS)
-                    .context("trace the skeleton")
-            },
-        )?;
+            })?;
         let launch = program.get_launch()?;
         let root = launch.root.clone();
         ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);
@@ -247,7 +246,7 @@ impl Restorer {
             self.restore_process(&process, threads)
                 .with_context(|| format!("restore process {}", process.pid))?;
         }
-        self.program.observations.lock().features = state.features;
+        self.program.monitor.observations.lock().features = state.features;
         tracing::debug!(duration = ?start.elapsed(), "restored processes");
         events.send(TargetEvent::Staged { program: Program(self.program.clone()), queues });
         Ok(())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::sys::ptrace::{self, Options};
+use nix::sys::ptrace;
 use nix::unistd::Pid;
 use syscalls::Sysno;
 
@@ -20,15 +20,11 @@ use super::memory::restore::LayoutRestorer;
 use super::process::{INIT_PID, Process};
 use super::process_state::{PROTECTION_KEYS, push_memory_bounds};
 use super::sys::ptrace::{deliver_signal, set_signal_mask};
-use super::tracer::{STOPPED_OPTIONS, Stop, Tracer};
+use super::tracer::{Stop, Tracer};
 use super::transfer_socket::TransferSocket;
 use super::tree::{Lineage, TreeUpdate};
 use crate::Cause;
 
-pub const TRACE_OPTIONS: Options = STOPPED_OPTIONS
-    .union(Options::PTRACE_O_TRACEEXEC)
-    .union(Options::PTRACE_O_TRACECLONE)
-    .union(Options::PTRACE_O_TRACEFORK);
 const THREAD_FLAGS: i32 = libc::CLONE_VM
     | libc::CLONE_FS
     | libc::CLONE_FILES
@@ -46,7 +42,7 @@ pub struct SkeletonProcess {
     pub threads: BTreeMap<i32, i32>,
 }
 
-/// The kernel kills the processes when the tracer's thread ends, unless they have been detached.
+/// The kernel kills the processes when the tracer's thread ends.
 pub struct Skeleton {
     pub tracer: Tracer,
     pub processes: BTreeMap<i32, SkeletonProcess>,
@@ -333,12 +329,12 @@ impl Skeleton {
         }
     }
 
-    /// Lets all threads run.
+    /// Lets all threads run. The calling thread remains their tracer.
     pub fn resume_all(self) -> Result<()> {
         let tids = self.processes.values().flat_map(|process| process.threads.values());
         // The first threads may already have ended a later one, or killed its process.
         let results =
-            tids.rev().map(|tid| ptrace::detach(Pid::from_raw(*tid), None)).collect::<Vec<_>>();
+            tids.rev().map(|tid| ptrace::cont(Pid::from_raw(*tid), None)).collect::<Vec<_>>();
         ensure!(results.iter().any(Result::is_ok), "the skeleton was killed before its activation");
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::errno::Errno;
-use nix::sys::ptrace::{self, Options};
+use nix::sys::ptrace;
 use nix::unistd::Pid;
 
 use super::batch::Tracee;
@@ -14,14 +14,17 @@ use super::memory::mappings::find_vdso;
 use super::memory::ranges::Range;
 use super::process::{Fields, INIT_PID, Process, list_children};
 use super::program::ProgramState;
+use super::supervisor::Supervisor;
 use super::sys::ptrace::{self as requests, Registers};
 use super::threads::interrupted::{InterruptedCalls, abort_restartable_sequence};
 use super::threads::sleep_time::SleepStart;
-use super::tracer::{STOPPED_OPTIONS, Stop, Tracer};
+use super::tracer::{Stop, Tracer};
 use crate::{Cause, ClockOffsets};
 
 /// A thread does not stop during an uninterruptible call, such as `fsync`.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+/// After [`STOP_TIMEOUT`], the stops that have been reported are still read for this long.
+const LATE_STOP_ALLOWANCE: Duration = Duration::from_millis(100);
 /// The part of [`STOP_TIMEOUT`] for measuring sleeps, each of which waits for a certain CPU.
 const MEASURING_TIMEOUT: Duration = Duration::from_millis(100);
 /// The time for which a thread runs to leave the vDSO.
@@ -49,10 +52,10 @@ pub struct StoppedProcess {
 }
 
 /// Dropping it resumes the program.
-#[derive(Default)]
 pub struct StoppedTree {
     /// Parents precede their children.
     pub processes: Vec<StoppedProcess>,
+    supervisor: Supervisor,
 }
 
 pub struct Stopper<'a> {
@@ -65,11 +68,13 @@ pub struct Stopper<'a> {
 }
 
 impl Stopper<'_> {
-    /// After an error, threads may still be seized. They are released when the calling thread ends.
+    /// It must run on the [`Supervisor`]'s thread, which also resumes a thread that stops too late.
     pub fn stop_tree(&mut self) -> Result<StoppedTree> {
         let root = self.program.get_launch()?.root.clone();
         ensure!(!root.has_exited(), "the program has exited");
-        let (mut tree, deadline) = (StoppedTree::default(), Instant::now() + STOP_TIMEOUT);
+        let (supervisor, deadline) =
+            (self.program.supervisor.clone(), Instant::now() + STOP_TIMEOUT);
+        let mut tree = StoppedTree { processes: Vec::new(), supervisor };
         // A parent stops first, because after a `vfork` it cannot stop until its child has run.
         let mut queue = VecDeque::from([(root.clone(), 0)]);
         loop {
@@ -131,6 +136,11 @@ impl Stopper<'_> {
             );
             self.stop_threads(stopped, tids, deadline)?;
         }
+        // Its parent learns of the exit only after the tracer has.
+        while let Ok(Some((tid, stop))) = self.tracer.wait_for_any(Instant::now()) {
+            self.program.monitor.handle_stop(tid, stop);
+            ensure!(Instant::now() < deadline, "the program did not stop within {STOP_TIMEOUT:?}");
+        }
         // A zombie stays until its parent waits. Init, or a parent that ignores SIGCHLD, reaps at once.
         match process.read_fields("status") {
             Ok(status) if parent_pid > INIT_PID && status.get("State")?.starts_with('Z') => {
@@ -145,7 +155,7 @@ impl Stopper<'_> {
     fn stop_threads(
         &mut self,
         stopped: &mut StoppedProcess,
-        mut tids: Vec<i32>,
+        tids: Vec<i32>,
         deadline: Instant,
     ) -> Result<()> {
         let is_early = || Instant::now() + STOP_TIMEOUT - MEASURING_TIMEOUT < deadline;
@@ -153,85 +163,66 @@ impl Stopper<'_> {
         let sleeps: BTreeMap<i32, SleepStart> = measured
             .filter_map(|tid| Some((*tid, SleepStart::measure(*tid, self.clocks).ok()??)))
             .collect();
-        // A thread that is exiting cannot be seized, and is absent from a later listing.
-        tids.retain(|tid| {
-            let pid = Pid::from_raw(*tid);
-            ptrace::seize(pid, Options::empty()).and_then(|()| ptrace::interrupt(pid)).is_ok()
-        });
-        if tids.is_empty() {
+        // A thread that has exited is absent from a later listing.
+        let mut running: BTreeSet<i32> =
+            tids.into_iter().filter(|tid| ptrace::interrupt(Pid::from_raw(*tid)).is_ok()).collect();
+        if running.is_empty() {
             std::thread::yield_now();
         }
         let mut vdso_range = None;
-        for host_tid in tids {
-            if let Some(registers) =
-                self.wait_outside_vdso(&stopped.process, &mut vdso_range, host_tid, deadline)?
-            {
+        while let Some(host_tid) = self.wait_for_interrupt(&mut running, deadline)? {
+            let registers = requests::get_registers(host_tid)?;
+            let result = is_in_vdso(&stopped.process, &mut vdso_range, &registers);
+            if result.as_ref().is_ok_and(|is_inside| !is_inside) {
                 let signal_mask = requests::get_signal_mask(host_tid)?;
                 let sleep_start_ns =
                     sleeps.get(&host_tid).and_then(|sleep| sleep.confirm(host_tid));
-                stopped.threads.push(StoppedThread {
-                    host_tid,
-                    registers,
-                    signal_mask,
-                    sleep_start_ns,
-                });
-                ptrace::setoptions(Pid::from_raw(host_tid), STOPPED_OPTIONS)?;
+                let thread = StoppedThread { host_tid, registers, signal_mask, sleep_start_ns };
+                stopped.threads.push(thread);
                 requests::set_signal_mask(host_tid, u64::MAX)?;
+                running.remove(&host_tid);
+                continue;
             }
+            ptrace::cont(Pid::from_raw(host_tid), None)?;
+            result?;
+            std::thread::sleep(VDSO_EXIT_DELAY);
+            // It fails if the thread has exited, which the wait reports.
+            let _ = ptrace::interrupt(Pid::from_raw(host_tid));
         }
+        // The later steps then do not depend on the order in which the threads have stopped.
+        stopped.threads.sort_by_key(|thread| thread.host_tid);
         Ok(())
     }
 
-    /// Returns the registers, or `None` if the thread has exited. The vDSO reads the host's clock and
-    /// then the namespace's offset, so a thread that moved in between would get a wrong time.
-    fn wait_outside_vdso(
+    /// Returns the next of the interrupted threads `running` that stops, and removes those that
+    /// exit. All other stops are handled as usual, because a `vfork` waits for another process.
+    fn wait_for_interrupt(
         &mut self,
-        process: &Process,
-        vdso_range: &mut Option<Range>,
-        tid: i32,
+        running: &mut BTreeSet<i32>,
         deadline: Instant,
-    ) -> Result<Option<Registers>> {
-        while self.wait_for_interrupt(tid, deadline)? {
-            let registers = requests::get_registers(tid)?;
-            // In a system call, the vDSO has left the work to the kernel.
-            if registers.orig_rax >= 0 {
-                return Ok(Some(registers));
+    ) -> Result<Option<i32>> {
+        while !running.is_empty() {
+            let is_late = Instant::now() > deadline + LATE_STOP_ALLOWANCE;
+            let next = if is_late { None } else { self.tracer.wait_for_any(deadline)? };
+            let (tid, stop) = next.with_context(|| {
+                format!("threads {running:?} did not stop within {STOP_TIMEOUT:?}")
+            })?;
+            match stop {
+                _ if !running.contains(&tid) => {}
+                Stop::Event { event: libc::PTRACE_EVENT_STOP, signal: libc::SIGTRAP } => {
+                    return Ok(Some(tid));
+                }
+                Stop::Event { event: libc::PTRACE_EVENT_STOP, .. } => {
+                    self.program.monitor.handle_stop(tid, stop);
+                    bail!(Cause::Attribute("is stopped by a signal".into()));
+                }
+                Stop::Exited => drop(running.remove(&tid)),
+                // Any stop ends a pending interrupt.
+                _ => drop(ptrace::interrupt(Pid::from_raw(tid))),
             }
-            let (start, end) = match *vdso_range {
-                Some(range) => range,
-                None => *vdso_range.insert(find_vdso(process)?),
-            };
-            if !(start..end).contains(&registers.rip) {
-                return Ok(Some(registers));
-            }
-            ensure!(
-                Instant::now() < deadline,
-                "thread {tid} did not leave the vDSO within {STOP_TIMEOUT:?}"
-            );
-            ptrace::cont(Pid::from_raw(tid), None)?;
-            std::thread::sleep(VDSO_EXIT_DELAY);
-            // It fails if the thread has exited, which the wait reports.
-            let _ = ptrace::interrupt(Pid::from_raw(tid));
+            self.program.monitor.handle_stop(tid, stop);
         }
         Ok(None)
-    }
-
-    /// Returns false if the thread has exited. A signal that comes first is delivered.
-    fn wait_for_interrupt(&mut self, tid: i32, deadline: Instant) -> Result<bool> {
-        loop {
-            let stop = self.tracer.wait_until(tid, Some(deadline))?;
-            match stop
-                .with_context(|| format!("thread {tid} did not stop within {STOP_TIMEOUT:?}"))?
-            {
-                Stop::Exited => return Ok(false),
-                Stop::Event { signal: libc::SIGTRAP, .. } => return Ok(true),
-                Stop::Signal(signal) => {
-                    ptrace::interrupt(Pid::from_raw(tid))?;
-                    requests::deliver_signal(tid, signal)?;
-                }
-                _ => bail!(Cause::Attribute("is stopped by a signal".into())),
-            }
-        }
     }
 
     fn prepare_threads(&mut self, stopped: &mut StoppedProcess) -> Result<()> {
@@ -246,6 +237,19 @@ impl Stopper<'_> {
         }
         Ok(())
     }
+}
+
+/// The vDSO reads the host's clock and then the namespace's offset, so a thread that moved in
+/// between would get a wrong time. In a system call, it has left the work to the kernel.
+fn is_in_vdso(process: &Process, range: &mut Option<Range>, registers: &Registers) -> Result<bool> {
+    if registers.orig_rax >= 0 {
+        return Ok(false);
+    }
+    let (start, end) = match *range {
+        Some(range) => range,
+        None => *range.insert(find_vdso(process)?),
+    };
+    Ok((start..end).contains(&registers.rip))
 }
 
 impl StoppedTree {
@@ -266,14 +270,22 @@ impl StoppedTree {
 
 impl Drop for StoppedTree {
     fn drop(&mut self) {
+        if !self.processes.is_empty() {
+            self.supervisor.run(|| self.resume_threads());
+        }
+    }
+}
+
+impl StoppedTree {
+    fn resume_threads(&self) {
         let threads = || self.processes.iter().flat_map(|stopped| &stopped.threads);
         for thread in threads() {
             let _ = requests::set_registers(thread.host_tid, thread.registers);
             let _ = requests::set_signal_mask(thread.host_tid, thread.signal_mask);
         }
         for thread in threads() {
-            // A killed thread cannot be detached. Its parent learns of it when the tracer ends.
-            if let Err(error) = ptrace::detach(Pid::from_raw(thread.host_tid), None)
+            // A killed thread cannot be resumed.
+            if let Err(error) = ptrace::cont(Pid::from_raw(thread.host_tid), None)
                 && error != Errno::ESRCH
             {
                 tracing::warn!("cannot resume thread {}: {error}", thread.host_tid);

@@ -1,4 +1,4 @@
-//! Finds the causes of a refusal while the program runs, from `/proc` and the seccomp monitor.
+//! Finds the causes of a refusal while the program runs, from `/proc` and the monitor.
 //!
 //! A freeze applies the same rules to the stopped program. It also finds the few causes that need
 //! a duplicate of a descriptor, such as a Unix socket's peer.
@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 
 use super::descriptors::support::{StandardStreams, classify_descriptor};
-use super::files::{PathClass, check_path_exists};
+use super::files::{PathClass, check_path_exists, is_outside_mount};
 use super::memory::mappings::{MappingKind, parse_mappings};
 use super::process::{Fields, Process, list_children};
 use super::program::ProgramState;
@@ -31,6 +31,9 @@ pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
                 .and_then(|status| check_process(&process, &status, &refusals)),
         );
         record(list_posix_timers(&process).map(drop));
+        if program.monitor.is_stopped_by_signal(process.host_pid) {
+            refusals.add_cause(&process, Cause::Attribute("is stopped by a signal".into()));
+        }
         for entry in
             parse_mappings(&process.read_file("maps").unwrap_or_default()).unwrap_or_default()
         {
@@ -78,7 +81,7 @@ pub fn add_observed_refusals(
 ) {
     let causes = program.get_launch().map(|launch| launch.write_log.list_causes());
     causes.into_iter().flatten().for_each(|cause| refusals.add(cause.into()));
-    let observations = program.observations.lock();
+    let observations = program.monitor.observations.lock();
     observations.refusals.iter().for_each(|refusal| refusals.add(refusal.clone()));
     for (_, cause) in
         observations.socket_refusals.iter().filter(|(inode, _)| is_socket_open(**inode))
@@ -98,9 +101,7 @@ pub fn check_process(process: &Process, status: &Fields, refusals: &RefusalList)
         );
         return Ok(());
     }
-    if state.starts_with('T') {
-        refuse("is stopped by a signal".into());
-    }
+
     // The files of a process that is not dumpable belong to root.
     let environment = std::fs::File::open(process.get_path("environ"));
     if environment.is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
@@ -112,7 +113,11 @@ pub fn check_process(process: &Process, status: &Fields, refusals: &RefusalList)
     if root != Path::new("/") {
         refuse(format!("has changed its root directory to {}", root.display()));
     }
-    if let Err(description) = check_path_exists(&process.read_link("cwd")?) {
+    let directory = process.read_link("cwd")?;
+    if is_outside_mount(&directory, &process.get_path("cwd")) {
+        refuse("works in a directory that it has renamed to another mount".into());
+    }
+    if let Err(description) = check_path_exists(&directory) {
         refuse(format!("works in {description}"));
     }
     Ok(())

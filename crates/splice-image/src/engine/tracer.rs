@@ -1,7 +1,7 @@
-//! The stops of traced threads. A tracer belongs to the thread that created it.
+//! The stops of traced threads. Only the thread that has seized them can wait for them.
 
 use std::io::ErrorKind;
-use std::marker::PhantomData;
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,10 +12,14 @@ use syscalls::Sysno;
 
 use super::sys::ptrace::{get_registers, set_registers, wait_for_tracee};
 
-/// Stopped threads die with the tracer. They never run with the engine's registers, or after
-/// a release.
-pub const STOPPED_OPTIONS: Options =
-    Options::PTRACE_O_TRACESYSGOOD.union(Options::PTRACE_O_EXITKILL);
+/// Threads die with the tracer. They never run with the engine's registers, or after a release.
+pub const TRACE_OPTIONS: Options = Options::PTRACE_O_TRACESYSGOOD
+    .union(Options::PTRACE_O_EXITKILL)
+    .union(Options::PTRACE_O_TRACESECCOMP)
+    .union(Options::PTRACE_O_TRACEEXEC)
+    .union(Options::PTRACE_O_TRACECLONE)
+    .union(Options::PTRACE_O_TRACEFORK)
+    .union(Options::PTRACE_O_TRACEVFORK);
 /// A wait with a deadline yields the CPU for this long, and then sleeps between attempts.
 const SPIN_DURATION: Duration = Duration::from_micros(300);
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -38,34 +42,37 @@ pub struct Tracer {
     /// Stops that were reported while waiting for another thread. Waiting for one thread alone
     /// could block for good: a killed leader is reported only after its other threads are reaped.
     pending_stops: FxHashMap<i32, Stop>,
-    _not_send: PhantomData<*const ()>,
 }
 
 impl Tracer {
-    /// Returns `None` only after `deadline`.
-    pub fn wait_until(&mut self, tid: i32, deadline: Option<Instant>) -> Result<Option<Stop>> {
+    /// Returns the next stop of any thread, or `None` after `deadline`.
+    pub fn wait_for_any(&mut self, deadline: Instant) -> Result<Option<(i32, Stop)>> {
         let start = Instant::now();
         loop {
-            if let Some(stop) = self.pending_stops.remove(&tid) {
-                return Ok(Some(stop));
-            }
-            match wait_for_tracee(deadline.is_none()) {
-                Ok(Some((stopped_tid, status))) => {
-                    self.pending_stops.insert(stopped_tid, decode_status(status));
-                }
-                Ok(None) if deadline.is_some_and(|deadline| Instant::now() > deadline) => {
-                    return Ok(None);
-                }
-                Ok(None) if start.elapsed() < SPIN_DURATION => std::thread::yield_now(),
-                Ok(None) => std::thread::sleep(POLL_INTERVAL),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error).with_context(|| format!("wait for thread {tid}")),
+            match wait_for_tracee(false).context("wait for the program's threads")? {
+                Some((tid, status)) => return Ok(Some((tid, decode_status(status)))),
+                None if Instant::now() >= deadline => return Ok(None),
+                None if start.elapsed() < SPIN_DURATION => std::thread::yield_now(),
+                None => std::thread::sleep(POLL_INTERVAL),
             }
         }
     }
 
+    /// All other threads must be stopped, or be running a batch.
     pub fn wait_for_stop(&mut self, tid: i32) -> Result<Stop> {
-        Ok(self.wait_until(tid, None)?.expect("a wait without a deadline returns a stop"))
+        loop {
+            if let Some(stop) = self.pending_stops.remove(&tid) {
+                return Ok(stop);
+            }
+            match wait_for_tracee(true) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => {
+                    let stop = result.with_context(|| format!("wait for thread {tid}"))?;
+                    self.pending_stops
+                        .extend(stop.map(|(tid, status)| (tid, decode_status(status))));
+                }
+            }
+        }
     }
 
     /// Waits until the killed thread `tid` has exited, and passes it to its parent.
@@ -139,7 +146,7 @@ pub fn check_call_result(call: Sysno, result: i64) -> Result<()> {
     }
 }
 
-fn decode_status(status: i32) -> Stop {
+pub fn decode_status(status: i32) -> Stop {
     match (status >> 16, libc::WSTOPSIG(status)) {
         _ if !libc::WIFSTOPPED(status) => Stop::Exited,
         (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::SystemCall,

@@ -150,6 +150,7 @@ impl Host {
         ProgramOptions {
             init_pid: self.namespaces.init_pid(),
             working_directory: Some(SERVICE_DIRECTORY.into()),
+            host_working_directory: self.namespaces.service_directory().map(Into::into),
             paths: PathOptions { disposable: vec![std::env::temp_dir()], ..Default::default() },
             create_socket: Arc::new(move |domain, kind, protocol| {
                 Ok(sockets.create_socket(domain.into(), kind.into(), Some(protocol.into()))?.into())

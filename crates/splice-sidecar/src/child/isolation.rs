@@ -71,6 +71,7 @@ pub(crate) fn create_program_options(
     ProgramOptions {
         init_pid: namespaces.init_pid(),
         working_directory: namespaces.service_directory().map(|_| SERVICE_DIRECTORY.into()),
+        host_working_directory: namespaces.service_directory().map(Into::into),
         paths: arguments.paths.create_options(),
         create_socket: Arc::new(create_socket),
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use libc::*;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::seccomp::monitor::UsedFeatures;
+use crate::engine::seccomp::observations::UsedFeatures;
 use crate::engine::sys::descriptor::{get_option, read_option, set_option};
 
 /// A level and a name.

@@ -25,7 +25,7 @@ use crate::engine::parallel::map_in_parallel;
 use crate::engine::process::{Fields, Process};
 use crate::engine::program::{Launch, ProgramState};
 use crate::engine::refusals::RefusalList;
-use crate::engine::seccomp::monitor::UsedFeatures;
+use crate::engine::seccomp::observations::UsedFeatures;
 use crate::engine::stop::{StoppedProcess, StoppedTree};
 use crate::engine::sys::descriptor::{get_option, get_signal_owner, is_same_description};
 use crate::engine::tracer::Tracer;

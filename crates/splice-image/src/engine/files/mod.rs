@@ -16,6 +16,7 @@ mod write_log;
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,14 @@ const DELETED_SUFFIX: &[u8] = b" (deleted)";
 
 pub fn is_deleted(path: &Path) -> bool {
     path.as_os_str().as_bytes().ends_with(DELETED_SUFFIX)
+}
+
+/// Returns whether a file has been renamed out of the mount through which it was opened. Its `link`
+/// in `/proc` then has the text `/`, which the parameter `path` gives.
+pub fn is_outside_mount(path: &Path, link: &str) -> bool {
+    let get_inode = |path: &str| std::fs::metadata(path).map(|it| (it.dev(), it.ino())).ok();
+    // The parent of the real root is the root.
+    path == Path::new("/") && get_inode(link) != get_inode(&format!("{link}/.."))
 }
 
 /// Takes a path from `/proc`. The error describes the file for a [`Cause`](crate::Cause).

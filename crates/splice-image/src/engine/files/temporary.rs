@@ -103,13 +103,15 @@ impl TemporarySource {
     }
 
     /// Removes the files after the release, unless the target has the same directory.
-    pub fn remove_files(&self) {
+    pub fn remove_files(&mut self) {
         let is_copied = |path: &&PathBuf| {
             let directory = self.log.get_options().find_temporary_directory(path);
             self.directories.iter().any(|it| Some(&it.path) == directory && it.marker_path.exists())
         };
         let paths = self.paths.iter().filter(is_copied);
         remove_entries(paths.map(|path| self.log.get_root().translate_path(path)));
+        // The caller's process may exit as soon as the program has been killed.
+        self.directories.clear();
     }
 }
 

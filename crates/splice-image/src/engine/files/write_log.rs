@@ -1,6 +1,6 @@
 //! The paths outside the working directory that the program has changed.
 //!
-//! A notification precedes its system call, which may fail or change nothing. So an entry keeps the
+//! A report precedes its system call, which may fail or change nothing. So an entry keeps the
 //! state of its path before the first call, and a query compares that with the current state.
 //! See `journal/image-host-files.md`.
 

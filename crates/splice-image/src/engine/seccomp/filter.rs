@@ -1,6 +1,6 @@
 //! Compiles [`rules`](super::rules) to a BPF program.
 //!
-//! `seccompiler` has neither user notifications nor conditions on the instruction pointer.
+//! `seccompiler` has no conditions on the instruction pointer.
 
 use std::sync::LazyLock;
 
@@ -23,7 +23,7 @@ pub static FILTER: LazyLock<Vec<Instruction>> = LazyLock::new(compile_filter);
 /// conditions come first, because they do run it.
 fn compile_filter() -> Vec<Instruction> {
     let mut filter = vec![load_word(ARCHITECTURE_OFFSET), skip_if_equal(AUDIT_ARCH_X86_64, 4, 0)];
-    filter.extend(compile_action(Action::Notify));
+    filter.extend(compile_action(Action::Report));
     filter.push(load_word(NUMBER_OFFSET));
     for rules in list_call_rules() {
         let mut block = Vec::new();
@@ -39,7 +39,7 @@ fn compile_filter() -> Vec<Instruction> {
         filter.push(skip_if_equal(call.id() as u32, 0, 1));
         filter.extend(compile_action(Action::Allow));
     }
-    filter.extend(compile_action(Action::Notify));
+    filter.extend(compile_action(Action::Report));
     filter
 }
 
@@ -60,7 +60,7 @@ fn compile_action(action: Action) -> Vec<Instruction> {
     let allow = build_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW);
     let result = match action {
         Action::Allow => return vec![allow],
-        Action::Notify => libc::SECCOMP_RET_USER_NOTIF,
+        Action::Report => libc::SECCOMP_RET_TRACE,
         Action::Deny(errno) => libc::SECCOMP_RET_ERRNO | errno as u32,
     };
     vec![

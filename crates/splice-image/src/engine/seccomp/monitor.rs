@@ -1,123 +1,92 @@
-//! Answers seccomp notifications, and records what the calls mean for a move.
+//! Handles the ptrace stops of the running program, which must not notice its tracer.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::OnceLock;
 
+use nix::sys::ptrace;
+use nix::unistd::Pid;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 use syscalls::Sysno;
 
+use super::cross_mount::{is_linking_call, repeat_on_host};
 use super::filter::AUDIT_ARCH_X86_64;
-use super::rules::{self, get_operation_index};
+use super::observations::Observations;
 use super::writes::{is_writing_call, record_writing_call};
-use crate::engine::descriptors::options::{OCCASIONAL_OPTIONS, OptionName};
-use crate::engine::descriptors::support::get_socket_protocol;
-use crate::engine::files::WriteLog;
-use crate::engine::sys::seccomp;
-use crate::{Cause, Refusal};
-
-/// Bounds the memory that a program can make the monitor use.
-const MAX_REFUSALS: usize = 64;
-
-/// The optional state that the program has used, and that a scan therefore has to read.
-/// It travels with the image.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct UsedFeatures {
-    pub socket_options: BTreeSet<OptionName>,
-    /// Whether it has set a receiver of `SIGIO` or `SIGURG`.
-    pub has_signal_owners: bool,
-}
+use crate::engine::program::Launch;
+use crate::engine::sys::ptrace::{
+    deliver_signal, get_registers, get_reported_call, listen_for_continuation, set_registers,
+};
+use crate::engine::threads::interrupted::repeat_interrupted_call;
+use crate::engine::tracer::Stop;
 
 #[derive(Default)]
-pub struct Observations {
-    pub features: UsedFeatures,
-    /// Calls whose effect may last, and may be inherited.
-    pub refusals: BTreeSet<Refusal>,
-    /// The inodes of sockets with an option that cannot move. Closing one ends its refusal.
-    pub socket_refusals: BTreeMap<u64, Cause>,
+pub struct Monitor {
+    pub launch: OnceLock<Launch>,
+    pub observations: Mutex<Observations>,
+    /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
+    stopped_tids: Mutex<BTreeSet<i32>>,
 }
 
-/// Returns when all processes have exited, or the peer of `stop_signal` is closed.
-pub fn answer_notifications(
-    listener: &OwnedFd,
-    stop_signal: &impl AsFd,
-    observations: &Mutex<Observations>,
-    write_log: &WriteLog,
-) {
-    let _ = seccomp::enable_synchronous_wakeups(listener);
-    loop {
-        let mut requests =
-            [PollFd::new(listener, PollFlags::IN), PollFd::new(stop_signal, PollFlags::IN)];
-        match poll(&mut requests, None) {
-            Ok(_) if requests[0].revents().contains(PollFlags::IN) => {}
-            Err(Errno::INTR) => continue,
-            _ => return,
-        }
-        // Both requests fail if a signal has interrupted the call meanwhile.
-        if let Ok(notification) = seccomp::receive_notification(listener) {
-            let libc::seccomp_notif { pid, data, .. } = notification;
-            match Sysno::new(data.nr as usize) {
-                Some(call) if data.arch == AUDIT_ARCH_X86_64 && is_writing_call(call) => {
-                    record_writing_call(write_log, pid, call, data.args)
-                }
-                _ => observations.lock().record_call(pid, &data),
+impl Monitor {
+    /// Lets the thread `tid` continue as it would without a tracer.
+    pub fn handle_stop(&self, tid: i32, stop: Stop) {
+        self.stopped_tids.lock().remove(&tid);
+        // A request fails only if the thread has been killed.
+        let _ = match stop {
+            Stop::Exited => Ok(()),
+            Stop::Signal(signal) => forward_signal(tid, signal),
+            Stop::SystemCall => self.finish_call(tid),
+            Stop::Event { event: libc::PTRACE_EVENT_SECCOMP, .. } => self.start_call(tid),
+            Stop::Event { event: libc::PTRACE_EVENT_STOP, signal } if signal != libc::SIGTRAP => {
+                self.stopped_tids.lock().insert(tid);
+                listen_for_continuation(tid)
             }
-            let _ = seccomp::continue_call(listener, notification.id);
-        }
-    }
-}
-
-impl Observations {
-    fn record_call(&mut self, tid: u32, data: &libc::seccomp_data) {
-        let [_, second, third, ..] = data.args.map(|argument| argument as i32);
-        let description = match Sysno::new(data.nr as usize) {
-            _ if data.arch != AUDIT_ARCH_X86_64 => "a 32-bit system call".into(),
-            Some(Sysno::setsockopt) => {
-                return self.record_option(tid, data.args[0], (second, third));
-            }
-            Some(Sysno::ioctl) => return self.features.has_signal_owners = true,
-            Some(Sysno::fcntl)
-                if [libc::F_SETOWN, rules::F_SETOWN_EX, rules::F_SETSIG].contains(&second) =>
-            {
-                return self.features.has_signal_owners = true;
-            }
-            Some(call) => match get_operation_index(call) {
-                Some(index) => format!("{call} with {:#x}", data.args[index] as u32),
-                None => call.to_string(),
-            },
-            None => format!("system call {}", data.nr),
+            Stop::Event { .. } => deliver_signal(tid, 0),
         };
-        self.add_refusal(tid, Cause::SystemCall(description));
     }
 
-    fn record_option(&mut self, tid: u32, fd: u64, option: OptionName) {
-        if OCCASIONAL_OPTIONS.contains(&option) {
-            self.features.socket_options.insert(option);
-            return;
-        }
-        let (level, name) = option;
-        let cause = Cause::SystemCall(format!("setsockopt with level {level} and option {name}"));
-        let path = format!("/proc/{tid}/fd/{fd}");
-        // An accepted TCP socket inherits its listener's options, so the inode does not bound them.
-        match (get_socket_protocol(&path), std::fs::metadata(&path)) {
-            (Some(protocol), Ok(metadata)) if !protocol.starts_with("TCP") => {
-                if self.socket_refusals.len() >= MAX_REFUSALS {
-                    return self.add_refusal(tid, cause);
-                }
-                self.socket_refusals.insert(metadata.ino(), cause);
+    pub fn is_stopped_by_signal(&self, host_pid: i32) -> bool {
+        self.stopped_tids.lock().contains(&host_pid)
+    }
+
+    fn start_call(&self, tid: i32) -> io::Result<()> {
+        let data = get_reported_call(tid)?;
+        let call = Sysno::new(data.nr as usize).filter(|_| data.arch == AUDIT_ARCH_X86_64);
+        match (call, self.launch.get()) {
+            (Some(call), Some(launch)) if is_writing_call(call) => {
+                record_writing_call(&launch.write_log, tid as u32, call, data.args)
             }
-            _ => self.add_refusal(tid, cause),
+            _ => self.observations.lock().record_call(tid as u32, &data),
         }
+        if call.is_some_and(is_linking_call) {
+            return Ok(ptrace::syscall(Pid::from_raw(tid), None)?);
+        }
+        deliver_signal(tid, 0)
     }
 
-    fn add_refusal(&mut self, tid: u32, cause: Cause) {
-        if self.refusals.len() < MAX_REFUSALS {
-            let name = std::fs::read_to_string(format!("/proc/{tid}/comm")).ok();
-            let process_name = name.map(|name| name.trim_end().to_owned());
-            self.refusals.insert(Refusal { process_name, cause });
+    /// Corrects the result of a call for which [`Self::start_call`] has requested a second stop.
+    fn finish_call(&self, tid: i32) -> io::Result<()> {
+        let mut registers = get_registers(tid)?;
+        if let (Some(call), Some(launch)) =
+            (Sysno::new(registers.orig_rax as usize), self.launch.get())
+            && registers.rax == -i64::from(libc::EXDEV)
+            && !self.observations.lock().has_own_sandbox
+            && let Some(result) =
+                repeat_on_host(&launch.write_log, tid as u32, call, registers.get_arguments())
+        {
+            registers.rax = result.map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0);
+            set_registers(tid, registers)?;
         }
+        deliver_signal(tid, 0)
     }
+}
+
+/// The kernel discards no signal of a traced thread, so an ignored one interrupts calls too.
+fn forward_signal(tid: i32, signal: i32) -> io::Result<()> {
+    let mut registers = get_registers(tid)?;
+    if repeat_interrupted_call(&mut registers) {
+        set_registers(tid, registers)?;
+    }
+    deliver_signal(tid, signal)
 }

@@ -1,7 +1,7 @@
 //! The allowlist of system calls.
 //!
 //! A call belongs here only if all state that it can create is carried by an image, or is found and
-//! refused by a scan of `/proc`. Every other call still runs, but notifies the
+//! refused by a scan of `/proc`. Every other call still runs, but is reported to the
 //! [monitor](super::monitor), which refuses later moves by the call's name, or
 //! records the [paths that it writes](super::writes).
 
@@ -13,7 +13,7 @@ use crate::engine::descriptors::options::{DENIED_OPTIONS, FREQUENT_OPTIONS, STAT
 #[derive(Clone, Copy)]
 pub enum Action {
     Allow,
-    Notify,
+    Report,
     /// Fails with the `errno` of a kernel that lacks the feature, so that the program falls back.
     Deny(i32),
 }
@@ -50,7 +50,7 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     readlink, readlinkat, getdents, getdents64, getxattr, lgetxattr, fgetxattr, getxattrat,
     listxattr, llistxattr, flistxattr, listxattrat, name_to_handle_at, statmount, listmount,
     readahead, fadvise64, cachestat, sync, syncfs, fsync, fdatasync, sync_file_range,
-    // Writing through a descriptor, whose `open` has notified.
+    // Writing through a descriptor, whose `open` was reported.
     ftruncate, fallocate,
     // Memory. The scan refuses unknown mapping flags.
     mmap, munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
@@ -100,22 +100,22 @@ pub fn list_call_rules() -> Vec<CallRules> {
         build_open_rules(openat, 2),
         build_open_rules(open, 1),
         build_setsockopt_rules(),
-        build_value_rules(fcntl, 1, Action::Allow, &[(&list_notified_commands(), Action::Notify)]),
-        build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Notify)]),
+        build_value_rules(fcntl, 1, Action::Allow, &[(&list_reported_commands(), Action::Report)]),
+        build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Report)]),
         build_socket_rules(),
         build_madvise_rules(),
         build_clone_rules(),
         build_prctl_rules(),
         build_arch_prctl_rules(),
         // Without `MCL_FUTURE`, it only sets flags of mappings.
-        build_value_rules(mlockall, 0, Action::Notify, &[(&[libc::MCL_CURRENT], Action::Allow)]),
+        build_value_rules(mlockall, 0, Action::Report, &[(&[libc::MCL_CURRENT], Action::Allow)]),
         build_value_rules(
             set_mempolicy,
             0,
-            Action::Notify,
+            Action::Report,
             &[(&[libc::MPOL_DEFAULT], Action::Allow)],
         ),
-        build_value_rules(mbind, 2, Action::Notify, &[(&[libc::MPOL_DEFAULT], Action::Allow)]),
+        build_value_rules(mbind, 2, Action::Report, &[(&[libc::MPOL_DEFAULT], Action::Allow)]),
     ];
     let denial = Action::Deny(libc::ENOSYS);
     rules.extend(PROBED_CALLS.iter().map(|call| build_value_rules(*call, 0, denial, &[])));
@@ -150,10 +150,10 @@ fn build_value_rules(
 
 fn build_open_rules(call: Sysno, argument_index: u32) -> CallRules {
     let is_read_only = Condition { argument_index, mask: WRITE_FLAGS as u32, value: 0 };
-    CallRules { call, cases: vec![(vec![is_read_only], Action::Allow)], default: Action::Notify }
+    CallRules { call, cases: vec![(vec![is_read_only], Action::Allow)], default: Action::Report }
 }
 
-fn list_notified_commands() -> [i32; 5] {
+fn list_reported_commands() -> [i32; 5] {
     [libc::F_SETOWN, F_SETOWN_EX, F_SETSIG, libc::F_SETLEASE, libc::F_NOTIFY]
 }
 
@@ -183,7 +183,7 @@ fn build_setsockopt_rules() -> CallRules {
             (vec![require_value(2, *name), require_value(1, *level)], action)
         })
     });
-    CallRules { call: setsockopt, cases: cases.collect(), default: Action::Notify }
+    CallRules { call: setsockopt, cases: cases.collect(), default: Action::Report }
 }
 
 fn build_madvise_rules() -> CallRules {
@@ -199,7 +199,7 @@ fn build_madvise_rules() -> CallRules {
     // Libraries pass invalid advice to detect emulators, and `MADV_GUARD_INSTALL` has a fallback.
     let denial = Action::Deny(EINVAL);
     let groups = [(&allowed[..], Action::Allow), (&[-1, self::MADV_GUARD_INSTALL], denial)];
-    build_value_rules(Sysno::madvise, 2, Action::Notify, &groups)
+    build_value_rules(Sysno::madvise, 2, Action::Report, &groups)
 }
 
 /// Allows a thread that shares everything, and a process that shares nothing after its `execve`.
@@ -220,7 +220,7 @@ fn build_clone_rules() -> CallRules {
             Condition { argument_index: 0, mask: !optional as u32, value: flags as u32 };
         (vec![condition], Action::Allow)
     });
-    CallRules { call: Sysno::clone, cases: cases.into(), default: Action::Notify }
+    CallRules { call: Sysno::clone, cases: cases.into(), default: Action::Report }
 }
 
 fn build_prctl_rules() -> CallRules {
@@ -237,7 +237,7 @@ fn build_prctl_rules() -> CallRules {
     // Names of anonymous mappings and the size of the futex hash table are hints.
     let groups =
         [(&allowed[..], Action::Allow), (&[PR_SET_VMA, self::PR_FUTEX_HASH], Action::Deny(EINVAL))];
-    let mut rules = build_value_rules(Sysno::prctl, 0, Action::Notify, &groups);
+    let mut rules = build_value_rules(Sysno::prctl, 0, Action::Report, &groups);
     for operation in [PR_CAP_AMBIENT_IS_SET, PR_CAP_AMBIENT_CLEAR_ALL] {
         let conditions = vec![require_value(0, PR_CAP_AMBIENT), require_value(1, operation)];
         rules.cases.push((conditions, Action::Allow));
@@ -248,5 +248,5 @@ fn build_prctl_rules() -> CallRules {
 fn build_arch_prctl_rules() -> CallRules {
     // The FS and GS bases, `ARCH_GET_CPUID`, the AMX permission, and queries of shadow stacks.
     let allowed = [0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x1023, 0x3001, 0x5005];
-    build_value_rules(arch_prctl, 0, Action::Notify, &[(&allowed, Action::Allow)])
+    build_value_rules(arch_prctl, 0, Action::Report, &[(&allowed, Action::Allow)])
 }

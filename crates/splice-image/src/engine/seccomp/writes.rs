@@ -1,4 +1,4 @@
-//! Finds the paths that a notified system call is about to change.
+//! Finds the paths that a reported system call is about to change.
 
 use std::ffi::OsStr;
 use std::io::{self, IoSliceMut};
@@ -9,13 +9,13 @@ use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use syscalls::Sysno::{self, *};
 
-use crate::engine::files::{Operation, WriteLog};
+use crate::engine::files::{Operation, WriteLog, is_outside_mount};
 use crate::engine::memory::ranges::PAGE_SIZE;
 
 /// The flags of `open` with which it can change a file.
 pub const WRITE_FLAGS: i32 = libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC;
 
-/// These always notify. `open` and `openat` do so only with [`WRITE_FLAGS`].
+/// These are always reported. `open` and `openat` are only with [`WRITE_FLAGS`].
 #[rustfmt::skip]
 const WRITING_CALLS: &[Sysno] = &[
     openat2, creat, truncate, rename, renameat, renameat2, mkdir, mkdirat, rmdir, link, linkat,
@@ -25,7 +25,7 @@ const WRITING_CALLS: &[Sysno] = &[
 ];
 
 /// The directory descriptor of a call that takes none.
-const CWD: u64 = libc::AT_FDCWD as u64;
+pub const CWD: u64 = libc::AT_FDCWD as u64;
 
 pub fn is_writing_call(call: Sysno) -> bool {
     matches!(call, open | openat) || WRITING_CALLS.contains(&call)
@@ -41,9 +41,9 @@ pub fn record_writing_call(log: &WriteLog, host_tid: u32, call: Sysno, arguments
     }
 }
 
-struct CallDecoder<'a> {
-    log: &'a WriteLog,
-    host_tid: u32,
+pub struct CallDecoder<'a> {
+    pub log: &'a WriteLog,
+    pub host_tid: u32,
 }
 
 impl CallDecoder<'_> {
@@ -139,7 +139,7 @@ impl CallDecoder<'_> {
     }
 
     /// A null `address` or an empty path stands for `directory_fd` itself.
-    fn resolve_path(
+    pub fn resolve_path(
         &self,
         directory_fd: u64,
         address: u64,
@@ -151,7 +151,16 @@ impl CallDecoder<'_> {
             (_, libc::AT_FDCWD) => ("cwd".into(), &*path),
             (_, fd) => (format!("fd/{fd}"), &*path),
         };
-        let base = std::fs::read_link(format!("/proc/{}/{link_name}", self.host_tid))?;
+        let link_path = format!("/proc/{}/{link_name}", self.host_tid);
+        let base = std::fs::read_link(&link_path)?;
+        if link_name != "root"
+            && is_outside_mount(&base, &link_path)
+            && !path.as_os_str().is_empty()
+        {
+            self.log.record_gap(
+                "wrote through a directory that it had renamed to another mount".into(),
+            );
+        }
         // The link of a pipe or a socket is not a path.
         let path = Some(base.join(relative_path)).filter(|path| path.is_absolute());
         let root = self.log.get_root();

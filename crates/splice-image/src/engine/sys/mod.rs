@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 pub mod descriptor;
+pub mod jobs;
 pub mod memory;
 pub mod ptrace;
 pub mod scheduling;

@@ -162,6 +162,29 @@ pub fn deliver_signal(tid: i32, signal: i32) -> io::Result<()> {
     check_result(unsafe { libc::ptrace(libc::PTRACE_CONT, tid, 0usize, signal as usize) }).map(drop)
 }
 
+/// Leaves `tid` in its group stop, which `SIGCONT` can then end.
+pub fn listen_for_continuation(tid: i32) -> io::Result<()> {
+    // SAFETY: the request takes no pointer.
+    check_result(unsafe { libc::ptrace(libc::PTRACE_LISTEN, tid, 0usize, 0usize) }).map(drop)
+}
+
+/// Returns the call at which the filter has stopped `tid`.
+pub fn get_reported_call(tid: i32) -> io::Result<libc::seccomp_data> {
+    // `struct ptrace_syscall_info`: the kind and the architecture, two pointers, and the call.
+    let mut words = [0u64; 11];
+    // SAFETY: the address argument is the length of `words`.
+    unsafe {
+        send_request(libc::PTRACE_GET_SYSCALL_INFO as _, tid, size_of_val(&words), &mut words)
+    }?;
+    let [header, instruction_pointer, _, number, args @ .., _] = words;
+    Ok(libc::seccomp_data {
+        nr: number as i32,
+        arch: (header >> 32) as u32,
+        instruction_pointer,
+        args,
+    })
+}
+
 /// Returns the address and the length of the robust futex list's head.
 pub fn get_robust_list(tid: i32) -> io::Result<[u64; 2]> {
     let (mut address, mut length) = (0u64, 0u64);

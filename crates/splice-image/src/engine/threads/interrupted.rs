@@ -89,6 +89,17 @@ fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
     }
 }
 
+/// Makes a call that has failed with `EINTR` restart unless a handler runs, if that is exact.
+/// Returns whether `registers` have changed.
+pub fn repeat_interrupted_call(registers: &mut Registers) -> bool {
+    let should_repeat = registers.rax == -i64::from(libc::EINTR)
+        && can_repeat_call(registers.orig_rax, &registers.get_arguments());
+    if should_repeat {
+        registers.rax = ERESTARTNOHAND;
+    }
+    should_repeat
+}
+
 impl InterruptedCalls {
     /// Records the call of a thread that has just stopped, and adjusts the registers to resume with.
     pub fn observe_thread(&mut self, tracee: &Tracee, thread: &mut StoppedThread, now_ns: i64) {
@@ -106,9 +117,7 @@ impl InterruptedCalls {
             registers.orig_rax == RESTART_SYSCALL && call.return_address == registers.rip
         });
         let number = known.map_or(registers.orig_rax, |call| call.number);
-        if registers.rax == -i64::from(libc::EINTR) && can_repeat_call(number, &arguments) {
-            registers.rax = ERESTARTNOHAND;
-        }
+        repeat_interrupted_call(registers);
         if registers.rax != ERESTART_RESTARTBLOCK || number < 0 || number == RESTART_SYSCALL {
             return;
         }

@@ -1,0 +1,96 @@
+//! Renames and links between two of the program's mounts that are one mount on the host.
+//!
+//! The namespace has a bind mount for the working directory and for each top-level directory, so
+//! the kernel fails such a call with `EXDEV`. The engine then makes it with the host's paths.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::{AtFlags, Gid, Mode, OFlags, RenameFlags, Uid};
+use rustix::io::Errno;
+use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
+use syscalls::Sysno::{self, link, linkat, rename, renameat, renameat2};
+
+use super::writes::{CWD, CallDecoder};
+use crate::engine::files::WriteLog;
+use crate::engine::parallel::run_both;
+use crate::engine::process::Fields;
+
+pub fn is_linking_call(call: Sysno) -> bool {
+    matches!(call, rename | renameat | renameat2 | link | linkat)
+}
+
+/// Returns the result of `call` on the host, or `None` if the host has no name for its paths.
+pub fn repeat_on_host(
+    log: &WriteLog,
+    host_tid: u32,
+    call: Sysno,
+    [first, second, third, fourth, fifth, _]: [u64; 6],
+) -> Option<Result<(), Errno>> {
+    let (paths, flags) = match call {
+        rename | link => ([CWD, first, CWD, second], 0),
+        renameat => ([first, second, third, fourth], 0),
+        renameat2 | linkat => ([first, second, third, fourth], fifth as u32),
+        _ => return None,
+    };
+    let should_follow = call == linkat && flags as i32 & libc::AT_SYMLINK_FOLLOW != 0;
+    let decoder = CallDecoder { log, host_tid };
+    let source = decoder.resolve_path(paths[0], paths[1], should_follow).ok()?;
+    let destination = decoder.resolve_path(paths[2], paths[3], false).ok()?;
+    let is_link = matches!(call, link | linkat);
+    // A file without a name, as from `O_TMPFILE`, exists only in the program's mount.
+    if is_link {
+        log.get_root().find_metadata(&source)?;
+    }
+    let (source, destination) = (open_parent(log, &source)?, open_parent(log, &destination)?);
+    run_as_thread(host_tid, || match is_link {
+        true => rustix::fs::linkat(
+            &source.0,
+            &source.1,
+            &destination.0,
+            &destination.1,
+            AtFlags::empty(),
+        ),
+        false => {
+            let flags = RenameFlags::from_bits_retain(flags);
+            rustix::fs::renameat_with(&source.0, &source.1, &destination.0, &destination.1, flags)
+        }
+    })
+}
+
+/// Returns the directory of the program's `path` in the host's mounts, and the name in it.
+fn open_parent(log: &WriteLog, path: &Path) -> Option<(File, OsString)> {
+    let (options, parent) = (log.get_options(), path.parent()?);
+    let host_path = match options.working_directory.as_ref().map(|it| parent.strip_prefix(it)) {
+        Some(Ok(relative_path)) => options.host_working_directory.as_ref()?.join(relative_path),
+        _ => parent.into(),
+    };
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let directory = File::from(rustix::fs::open(host_path, flags, Mode::empty()).ok()?);
+    let (actual, expected) = (directory.metadata().ok()?, log.get_root().find_metadata(parent)?);
+    let is_same = (actual.dev(), actual.ino()) == (expected.dev(), expected.ino());
+    is_same.then_some((directory, path.file_name()?.into()))
+}
+
+/// Runs `function` with the user and the groups with which the thread `host_tid` accesses files.
+fn run_as_thread<T: Send>(host_tid: u32, function: impl FnOnce() -> T + Send) -> Option<T> {
+    if !rustix::process::geteuid().is_root() {
+        return Some(function());
+    }
+    let status = Fields::read(format!("/proc/{host_tid}/status")).ok()?;
+    let [user_id, group_id] = ["Uid", "Gid"].map(|key| status.get_innermost_id(key).ok());
+    let (user, group) = (Uid::from_raw(user_id? as u32), Gid::from_raw(group_id? as u32));
+    let groups = status.find("Groups")?.split_ascii_whitespace();
+    let groups: Vec<Gid> = groups.filter_map(|id| id.parse().ok()).map(Gid::from_raw).collect();
+    let run_function = || {
+        if !user.is_root() {
+            set_thread_groups(&groups).ok()?;
+            set_thread_res_gid(group, group, group).ok()?;
+            set_thread_res_uid(user, user, user).ok()?;
+        }
+        Some(function())
+    };
+    run_both(run_function, || ()).0
+}

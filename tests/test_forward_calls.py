@@ -1,0 +1,119 @@
+"""System calls of a forwarded server behave as on a host, although the sidecar traces some."""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, run_dev_cluster
+from forwarded_server import (
+    NOBODY_ID,
+    EvaluatingClient,
+    build_evaluating_command,
+    create_tcp_service,
+)
+
+STARTUP = """
+import ctypes, errno, select, signal, subprocess, sys, tempfile, time
+from pathlib import Path
+libc = ctypes.CDLL(None, use_errno=True)
+signal.signal(signal.SIGALRM, lambda *_: None)
+# Only the thread that unblocks a signal receives it.
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM, signal.SIGWINCH])
+def get_error_name(function):
+    try:
+        function()
+    except OSError as error:
+        return errno.errorcode[error.errno]
+def count_failed_calls():
+    # Python installs its handlers without SA_RESTART, and ctypes does not repeat a call.
+    results = []
+    for _ in range(1000):
+        results += [fd := libc.open(b"file", os.O_WRONLY | os.O_CREAT, 0o600), libc.close(fd)]
+        results += [libc.rename(b"file", b"renamed"), libc.mkdir(b"d", 0o700), libc.rmdir(b"d")]
+        results.append(libc.stat(b"renamed", ctypes.create_string_buffer(256)))
+    return results.count(-1)
+def run_as_user(user_id, function):
+    if (pid := os.fork()) == 0:
+        os.setgroups([]), os.setgid(user_id), os.setuid(user_id)
+        os._exit(getattr(errno, get_error_name(function) or "", 0))
+    return errno.errorcode.get(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+"""
+
+
+@pytest.fixture(scope="module")
+def directory() -> Iterator[Path]:
+    """A directory on the disk of the servers' working directories."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o755)
+        yield Path(name)
+
+
+@pytest.fixture(scope="module")
+def cluster(directory: Path) -> Iterator[Cluster]:
+    options = "--control-nodes=1", "--gateways=1"
+    with run_dev_cluster(directory / "cluster", *options) as running_cluster:
+        yield running_cluster
+
+
+def connect_to_new_server(cluster: Cluster, name: str) -> EvaluatingClient:
+    command = build_evaluating_command(startup=STARTUP)
+    return EvaluatingClient(create_tcp_service(cluster, name, command))
+
+
+def test_signals_do_not_fail_file_calls(cluster: Cluster) -> None:
+    with connect_to_new_server(cluster, "signals") as client:
+        client.execute("signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])")
+        client.execute("signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)")
+        assert client.evaluate("count_failed_calls()") == 0
+        cluster.run_command("move", "signals")
+        assert client.evaluate("count_failed_calls()") == 0
+
+
+def test_ignored_signal_does_not_end_a_wait(cluster: Cluster) -> None:
+    with connect_to_new_server(cluster, "ignored") as client:
+        client.execute("signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGWINCH])")
+        script = "sleep 0.1; kill -WINCH $PPID; sleep 0.1; echo"
+        client.execute(f"child = subprocess.Popen(['sh', '-c', {script!r}], stdout=-1)")
+        client.execute("poller = select.epoll(); poller.register(child.stdout, select.EPOLLIN)")
+        events = "ctypes.create_string_buffer(12)"
+        assert client.evaluate(f"libc.epoll_wait(poller.fileno(), {events}, 1, -1)") == 1
+
+
+def test_job_control_stops_and_continues_a_child(cluster: Cluster) -> None:
+    with connect_to_new_server(cluster, "jobs") as client:
+        client.execute("child = subprocess.Popen(['cat'], stdin=-1, stdout=-1, bufsize=0)")
+        client.execute("child.send_signal(signal.SIGSTOP)")
+        assert client.evaluate("os.WIFSTOPPED(os.waitpid(child.pid, os.WUNTRACED)[1])")
+        client.execute("child.stdin.write(b'text')")
+        assert client.evaluate("select.select([child.stdout], [], [], 0.2)[0]") == []
+        client.execute("child.send_signal(signal.SIGCONT)")
+        assert client.evaluate("child.stdout.read(4)") == b"text"
+        cluster.run_command("move", "jobs")
+
+
+def test_files_are_renamed_and_linked_across_directories(cluster: Cluster, directory: Path) -> None:
+    with connect_to_new_server(cluster, "uploads") as client:
+        client.execute(f"upload = Path({str(directory)!r}, 'upload'); upload.write_text('text')")
+        client.execute("os.link(upload, 'linked'); os.rename(upload, 'renamed')")
+        assert client.evaluate("upload.exists(), os.stat('renamed').st_nlink") == (False, 2)
+        assert client.evaluate("get_error_name(lambda: os.rename(upload, 'other'))") == "ENOENT"
+        assert client.evaluate("get_error_name(lambda: os.rename('renamed', '/dev/shm/x'))") == (
+            "EXDEV"
+        )
+        client.execute("os.rename('linked', upload); upload.unlink()")
+        cluster.run_command("move", "uploads")
+        assert client.evaluate("Path('renamed').read_text()") == "text"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only a root agent's server can change its user")
+def test_rename_has_the_rights_of_its_caller(cluster: Cluster, directory: Path) -> None:
+    with connect_to_new_server(cluster, "rights") as client:
+        client.execute(f"spool = Path({str(directory)!r}, 'spool'); spool.mkdir(0o755)")
+        client.execute("(spool / 'file').touch(); os.chmod('.', 0o777)")
+        rename = f"run_as_user({NOBODY_ID}, lambda: os.rename(spool / 'file', 'file'))"
+        assert client.evaluate(rename) == "EACCES"
+        client.execute("spool.chmod(0o777)")
+        assert client.evaluate(rename) is None
