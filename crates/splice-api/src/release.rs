@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct Release([u16; 3]);
 
 impl Release {
+    /// Earlier releases cannot parse a `udp://` URL.
+    pub const FIRST_WITH_UDP: Self = Self([0, 5, 0]);
+
     /// Returns the release of this build.
     pub fn get_current() -> Self {
         env!("CARGO_PKG_VERSION").to_owned().try_into().expect("Cargo checks the version")

@@ -94,6 +94,9 @@ impl Consensus {
         let version = self.get_format_version().await?;
         let command = command.restrict_to_version(version)?;
         self.replica.map.read().await.check_command(&command)?;
+        if command.has_udp_url() {
+            self.read_scheduler(crate::udp_support::check_node_releases).await??;
+        }
         if matches!(command, Command::RegisterGateway { .. } | Command::RegisterHost { .. }) {
             self.confirm_leadership().await?;
             let mut scheduler = self.lock_scheduler().await?;

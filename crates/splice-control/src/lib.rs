@@ -39,6 +39,7 @@ mod server;
 mod startup;
 mod storage;
 mod ticket_keys;
+mod udp_support;
 
 pub use api::build_openapi_document;
 pub use bootstrap::{Recovery, bootstrap_cluster, recover_node};

@@ -168,7 +168,7 @@ impl Admission {
     }
 }
 
-fn check_source_share(
+pub(crate) fn check_source_share(
     held_count: usize,
     free_count: usize,
     max_count: usize,

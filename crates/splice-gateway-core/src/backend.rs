@@ -37,11 +37,17 @@ pub(crate) enum BackendClass {
     Tcp,
     /// They stay in this process in an upgrade.
     Quic,
+    /// The flows of one public port, which an upgrade gives to the worker of that port.
+    Udp(u16),
 }
 
 impl BackendClass {
-    pub(crate) fn from_scheme(scheme: Scheme) -> Self {
-        if scheme.is_quic() { Self::Quic } else { Self::Tcp }
+    pub(crate) fn new(scheme: Scheme, public_port: u16) -> Self {
+        match scheme {
+            Scheme::Udp => Self::Udp(public_port),
+            _ if scheme.is_quic() => Self::Quic,
+            _ => Self::Tcp,
+        }
     }
 
     /// Returns whether an upgrade transfers such a backend to the successor.
@@ -132,9 +138,12 @@ impl<L: Copy> Backend<L> {
     pub(crate) fn new(
         service: Arc<Service>,
         class: BackendClass,
-        upstream: Upstream<L>,
+        mut upstream: Upstream<L>,
         now: Instant,
     ) -> Self {
+        if matches!(class, BackendClass::Udp(_)) {
+            upstream.request_latest_version();
+        }
         Self {
             service,
             class,

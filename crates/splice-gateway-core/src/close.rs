@@ -31,6 +31,12 @@ pub enum CloseReason {
     ConnectTimeout,
     /// The client stopped reading the last bytes of a connection that the service had closed.
     LingerTimeout,
+    /// The client of a UDP flow sent nothing for the idle timeout.
+    IdleTimeout,
+    /// A newer UDP flow displaced this unconfirmed one.
+    FlowEvicted,
+    /// The instance's release cannot carry the client's protocol.
+    OutdatedInstance,
 }
 
 /// What is known about a connection when it ends.

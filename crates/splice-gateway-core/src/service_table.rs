@@ -55,6 +55,8 @@ pub struct MapUpdate {
     pub(crate) changed_services: Vec<ServiceId>,
     /// The changed services whose holder control suspects, each with the worker that dials it.
     pub(crate) suspects: Vec<(Arc<Service>, usize)>,
+    /// A listen URL was added or removed.
+    pub(crate) has_url_changes: bool,
     /// The time over which a paced drain closes the clients.
     pub(crate) drain_period: Option<Duration>,
 }
@@ -136,6 +138,7 @@ impl ServiceTable {
             incarnation,
             private_networks,
             drain_period,
+            has_url_changes: !self.url_changes.is_empty(),
             ..MapUpdate::default()
         });
         self.build_update(changed_services)

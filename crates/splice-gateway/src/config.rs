@@ -10,6 +10,7 @@ use std::{
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use splice_client::ControlAddresses;
+use splice_gateway_core::udp::UdpOptions;
 use splice_identity::CredentialFiles;
 use splice_node::{NodeConfig, ReloadableConfig};
 
@@ -70,6 +71,7 @@ pub struct Config {
     pub limits: Limits,
     pub timeouts: Timeouts,
     pub quic: QuicOptions,
+    pub udp: UdpOptions,
     pub dns: crate::DnsOptions,
 }
 
@@ -176,7 +178,7 @@ impl Config {
         if let Some(domain) = &self.failure_domain {
             splice_api::validate_name("failure domain", domain)?;
         }
-        let (limits, timeouts) = (&self.limits, &self.timeouts);
+        let (limits, timeouts, udp) = (&self.limits, &self.timeouts, &self.udp);
         const HOUR_MS: u64 = 3_600_000;
         for (key, value, range) in [
             ("worker_count", self.get_worker_count() as u64, 1..=MAX_WORKER_COUNT as u64),
@@ -188,6 +190,11 @@ impl Config {
                 limits.client_socket_buffer_bytes as u64,
                 4096..=1 << 28,
             ),
+            ("udp.idle_timeout_ms", udp.idle_timeout_ms, 100..=HOUR_MS),
+            ("udp.max_flows", udp.max_flows as u64, 1..=1 << 24),
+            ("udp.max_unconfirmed_flows", udp.max_unconfirmed_flows as u64, 1..=1 << 24),
+            ("udp.new_flows_per_s", udp.new_flows_per_s.into(), 1..=1 << 24),
+            ("udp.new_flows_per_source_per_s", udp.new_flows_per_source_per_s.into(), 1..=1 << 24),
             ("timeouts.handshake_ms", timeouts.handshake_ms, 1..=HOUR_MS),
             ("timeouts.connect_ms", timeouts.connect_ms, 1..=HOUR_MS),
             ("timeouts.keepalive_ms", timeouts.keepalive_ms, 1000..=HOUR_MS),
@@ -255,6 +262,7 @@ impl Default for Config {
             limits: Limits::default(),
             timeouts: Timeouts::default(),
             quic: QuicOptions::default(),
+            udp: UdpOptions::default(),
             dns: Default::default(),
         }
     }

@@ -8,6 +8,7 @@ pub(crate) type Tunnel = splice_proto::tunnel::Tunnel<Leg>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Leg {
     Tcp(ClientKey),
+    Udp(ClientKey),
     QuicConnection(QuicClientKey),
     /// With the stream's index in its connection.
     QuicStream(QuicClientKey, u32),

@@ -1,8 +1,8 @@
 //! The Splice gateway: terminates client connections and carries them over resumable tunnels.
 //!
 //! One control thread follows the route map and binds listeners. Each worker thread runs an event
-//! loop that connects `splice_gateway_core` to three drivers: `tcp` and `quic` for client legs, and
-//! `links` for backend legs. A connection is handed once to the worker that owns its tunnel, so its
+//! loop that connects `splice_gateway_core` to its drivers: `tcp`, `quic` and `udp` for client legs,
+//! and `links` for backend legs. A connection is handed once to the worker that owns its tunnel, so its
 //! bytes cross no thread.
 
 mod applied_versions;
@@ -26,6 +26,7 @@ mod tcp;
 mod ticket_nonce;
 mod tickets;
 mod token;
+mod udp;
 mod upgrade;
 mod worker;
 

@@ -42,6 +42,14 @@ splice_node::define_metrics! {
     quic_xdp_received_packets: Counter,
     /// QUIC packets sent through AF_XDP.
     quic_xdp_sent_packets: Counter,
+    /// UDP flows, including ended ones whose client has not been silent for the idle timeout.
+    udp_flows: Gauge,
+    /// Datagrams that `udp://` listeners received.
+    udp_received_datagrams: Counter,
+    /// Datagrams that `udp://` listeners sent.
+    udp_sent_datagrams: Counter,
+    /// Datagrams of `udp://` listeners that were not passed on, by reason.
+    udp_dropped_datagrams: LabelledCounter,
     /// Links to instances, including standby links and dials in progress.
     links: Gauge,
     /// Client and link sockets that are read through io_uring.

@@ -23,6 +23,7 @@ pub(crate) enum Source {
     Listener(ListenerKey),
     Handshake(HandshakeKey),
     QuicListener(ListenerKey),
+    UdpListener(ListenerKey),
     QuicForwarding,
     QuicXdp,
     Mailbox,
@@ -51,6 +52,7 @@ impl From<Source> for Token {
             Source::QuicForwarding => (5, 0),
             Source::QuicXdp => (5, 1),
             Source::Mailbox => (6, 0),
+            Source::UdpListener(key) => (7, key.data().as_ffi()),
         };
         Self((key | kind << KIND_SHIFT) as usize)
     }
@@ -68,6 +70,7 @@ impl From<Token> for Source {
             4 => Self::QuicListener(key.into()),
             5 if token & 1 == 0 => Self::QuicForwarding,
             5 => Self::QuicXdp,
+            7 => Self::UdpListener(key.into()),
             _ => Self::Mailbox,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{
     io, mem,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -22,6 +22,7 @@ use crate::{
     recorder::Recorder,
     tcp::{Staging, TcpDriver},
     token::Source,
+    udp::{self, UdpDriver},
     upgrade::ExportRequest,
 };
 
@@ -33,6 +34,8 @@ const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 /// Work for a worker from the control thread.
 pub(crate) enum Message {
     MapUpdate(Arc<MapUpdate>),
+    /// Serve this socket of a `udp://` listener until it closes.
+    UdpListener(Weak<udp::Listener>),
     /// Reply once the instances have acknowledged everything in this worker's tunnels.
     FlushTunnels(oneshot::Sender<()>),
     /// Reply once no HTTP connection waits for another request.
@@ -69,6 +72,7 @@ pub(crate) struct Worker {
     pub(crate) links: LinkDriver,
     pub(crate) tcp: TcpDriver,
     pub(crate) quic: QuicDriver,
+    pub(crate) udp: UdpDriver,
     pub(crate) mailboxes: Arc<Mailboxes<Message>>,
     pub(crate) applied_versions: Arc<AppliedVersions>,
     pub(crate) recorder: Arc<Recorder>,
@@ -124,6 +128,7 @@ impl Worker {
                 let metrics = &self.recorder.metrics;
                 metrics.worker_busy_seconds.inc_by(mem::take(&mut busy_time).as_secs_f64());
                 self.links.publish_statistics(metrics);
+                self.udp.publish_statistics(metrics);
                 let socket_count = self.ring.as_ref().map_or(0, Ring::count_active_sockets) as i64;
                 metrics.io_uring_sockets.inc_by(socket_count - published_socket_count);
                 published_socket_count = socket_count;
@@ -139,7 +144,12 @@ impl Worker {
     fn wait_for_events(&mut self, poller: &mut Poller, pacer: &mut Pacer) -> io::Result<()> {
         let now = self.core.now();
         let link_deadline = self.links.has_work().then_some(now);
-        let deadlines = [link_deadline, self.tcp.get_deadline(now), self.quic.get_deadline(now)];
+        let deadlines = [
+            link_deadline,
+            self.tcp.get_deadline(now),
+            self.quic.get_deadline(now),
+            self.udp.get_deadline(now),
+        ];
         let deadline = deadlines.into_iter().flatten().fold(self.core.get_deadline(), Ord::min);
         pacer.record_turn(now, poller.count_events());
         if self.core.take_window_limited() {
@@ -160,6 +170,7 @@ impl Worker {
             Source::Listener(key) => self.tcp.acceptor.handle_event(key),
             Source::Handshake(key) => self.tcp.handshakes.handle_event(key, event, self.core.now()),
             Source::QuicListener(key) => self.quic.handle_listener_event(key),
+            Source::UdpListener(key) => self.udp.handle_event(key),
             Source::QuicForwarding => self.quic.handle_forwarding_event(),
             Source::QuicXdp => self.quic.handle_xdp_event(),
             Source::Mailbox => return self.handle_messages(requests),
@@ -174,10 +185,12 @@ impl Worker {
             match message {
                 Message::MapUpdate(update) => {
                     let version = update.version;
-                    self.core.handle_map_update(update);
+                    self.core.handle_map_update(update.clone());
                     self.run_actions();
+                    self.udp.flows.handle_map_update(&update, &mut self.core);
                     self.applied_versions.confirm_version(self.index, version);
                 }
+                Message::UdpListener(listener) => self.udp.add_listener(listener),
                 Message::FlushTunnels(reply) => requests.flush_reply = Some(reply),
                 Message::CloseIdleConnections(reply) => {
                     self.tcp.handshakes.close_idle_connections(self.core.now());
@@ -227,7 +240,7 @@ impl Worker {
         let has_final_input = |leg| match leg {
             Leg::Tcp(key) => self.tcp.clients.has_final_input(key),
             Leg::QuicConnection(key) => self.quic.has_final_input(key),
-            Leg::QuicStream(..) => false,
+            Leg::QuicStream(..) | Leg::Udp(_) => false,
         };
         let has_clients =
             self.core.fail_clients_except(AbortReason::GatewayShutdown, has_final_input);
@@ -241,12 +254,15 @@ impl Worker {
         link_input: &'a mut [u8],
         mut staging: Staging<'a>,
     ) -> Staging<'static> {
-        let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
+        let handle_event =
+            create_event_handler(&mut self.tcp, &mut self.quic, &mut self.udp, &mut staging);
         self.links.read_links(link_input, &mut self.core, handle_event);
         self.run_actions();
         self.tcp.serve_clients(&mut staging, &mut self.core);
         self.quic.serve_clients(&mut self.core);
-        let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
+        self.udp.serve_clients(&mut self.core);
+        let handle_event =
+            create_event_handler(&mut self.tcp, &mut self.quic, &mut self.udp, &mut staging);
         self.core.end_turn(handle_event, |key, output| self.links.write_link(key, output));
         self.run_actions();
         staging.into_empty()
@@ -272,7 +288,7 @@ impl Worker {
     }
 
     pub(crate) fn run_actions(&mut self) {
-        let Self { core, links, tcp, quic, recorder, .. } = self;
+        let Self { core, links, tcp, quic, udp, recorder, .. } = self;
         while let Some(action) = core.poll_action() {
             match action {
                 Action::DialLink(key, placement) => links.queue_dial(key, placement),
@@ -282,6 +298,9 @@ impl Worker {
                 }
                 Action::Client(Leg::QuicConnection(key), event) => {
                     quic.handle_client_event(key, event, core)
+                }
+                Action::Client(Leg::Udp(key), event) => {
+                    udp.flows.handle_client_event(key, event, core)
                 }
                 Action::Client(Leg::QuicStream(..), _) => {}
                 Action::Record(observation) => recorder.record_observation(observation),
@@ -295,10 +314,12 @@ impl Worker {
 fn create_event_handler<'a>(
     tcp: &mut TcpDriver,
     quic: &mut QuicDriver,
+    udp: &mut UdpDriver,
     staging: &mut Staging<'a>,
 ) -> impl FnMut(Leg, tunnel::Event<'a>, &mut Tunnel) {
     |leg, event, tunnel| match leg {
         Leg::Tcp(key) => tcp.clients.handle_tunnel_event(key, event, staging),
+        Leg::Udp(key) => udp.handle_tunnel_event(key, &event),
         Leg::QuicConnection(key) => quic.handle_tunnel_event(key, None, &event, tunnel),
         Leg::QuicStream(key, index) => {
             quic.handle_tunnel_event(key, Some(index as usize), &event, tunnel)

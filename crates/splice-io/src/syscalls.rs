@@ -88,13 +88,13 @@ pub fn wait_for_input(descriptor: BorrowedFd, timeout: Duration) {
 }
 
 /// Sends each of `datagrams` to its address, and from `source_ip` if that is given. Returns how many
-/// were sent before the first failure. nix's `sendmmsg` reads uninitialized memory for that count.
+/// were sent before the first failure, or the error of the first datagram. nix's `sendmmsg` reads uninitialized memory for that count.
 #[cfg(feature = "quic")]
 pub fn send_datagrams(
     socket: BorrowedFd,
     datagrams: &[(socket2::SockAddr, io::IoSlice)],
     source_ip: Option<std::net::IpAddr>,
-) -> usize {
+) -> io::Result<usize> {
     use std::{mem::zeroed, net::IpAddr, ptr::from_ref};
 
     /// The header's size is a multiple of `CMSG_ALIGN`, so the data follows it directly.
@@ -138,7 +138,7 @@ pub fn send_datagrams(
     // writes only to `headers`.
     let sent_count =
         unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0) };
-    sent_count.try_into().unwrap_or(0)
+    sent_count.try_into().map_err(|_| io::Error::last_os_error())
 }
 
 fn check_status(status: c_int) -> io::Result<()> {

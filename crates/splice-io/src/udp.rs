@@ -2,14 +2,14 @@
 
 use std::{
     io::{self, IoSlice, IoSliceMut},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
 };
 
 use mio::{Interest, Registry, Token, unix::SourceFd};
 pub use quinn_proto::{EcnCodepoint as TransmitEcn, Transmit};
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::syscalls::{send_datagrams, set_integer_option};
 
@@ -127,7 +127,7 @@ impl QuicSocket {
             Some((it.destination.into(), IoSlice::new(contents.split_off(..it.size)?)))
         };
         let packets: Vec<_> = transmits.map_while(take_packet).collect();
-        send_datagrams(self.as_fd(), &packets, source_ip.filter(|_| self.is_wildcard))
+        send_datagrams(self.as_fd(), &packets, source_ip.filter(|_| self.is_wildcard)).unwrap_or(0)
     }
 
     /// Returns how many packets one [`Self::send_packets`] may carry.
@@ -139,6 +139,67 @@ impl QuicSocket {
 impl AsFd for QuicSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+/// A non-blocking UDP socket for other programs' datagrams. Those expect no ECN mark, and may need
+/// fragmentation.
+pub struct DatagramSocket(QuicSocket);
+
+impl DatagramSocket {
+    /// Wraps a `socket` whose local address is `address`.
+    pub fn new(socket: Socket, address: SocketAddr) -> io::Result<Self> {
+        let socket = QuicSocket::new(socket, address)?;
+        let options: &[_] = match address {
+            SocketAddr::V4(_) => &[
+                (libc::IPPROTO_IP, libc::IP_TOS, 0),
+                (libc::IPPROTO_IP, libc::IP_RECVTOS, 0),
+                (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_WANT),
+            ],
+            SocketAddr::V6(_) => &[
+                (libc::IPPROTO_IPV6, libc::IPV6_TCLASS, 0),
+                (libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS, 0),
+                (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 0),
+                (libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_WANT),
+            ],
+        };
+        for &(level, option, value) in options {
+            set_integer_option(socket.as_fd(), level, option, value)?;
+        }
+        socket.set_receive_buffer(SOCKET_BUFFER_LEN as libc::c_int)?;
+        Ok(Self(socket))
+    }
+
+    /// See [`QuicSocket::register`].
+    pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.0.register(registry, token)
+    }
+
+    /// Reverts [`Self::register`].
+    pub fn deregister(&self, registry: &Registry) -> io::Result<()> {
+        self.0.deregister(registry)
+    }
+
+    /// See [`QuicSocket::receive_batch`].
+    pub fn receive_batch(&self, batch: &mut ReceiveBatch) -> bool {
+        self.0.receive_batch(batch)
+    }
+
+    /// Sends `datagrams` from `source_ip` with one system call. Returns how many were sent, or the
+    /// error of the first.
+    pub fn send_datagrams(
+        &self,
+        datagrams: &[(SockAddr, IoSlice)],
+        source_ip: IpAddr,
+    ) -> io::Result<usize> {
+        let datagrams = &datagrams[..datagrams.len().min(libc::UIO_MAXIOV as usize)];
+        send_datagrams(self.as_fd(), datagrams, self.0.is_wildcard.then_some(source_ip))
+    }
+}
+
+impl AsFd for DatagramSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 
@@ -161,15 +222,16 @@ impl ReceiveBatch {
     pub fn iter_datagrams(&self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {
         let slots = self.metadata[..self.len].iter().zip(self.buffer.chunks(SLOT_LEN));
         slots.flat_map(|(metadata, slot)| {
-            slot[..metadata.len].chunks(metadata.stride.max(1)).map(move |data| (metadata, data))
+            let datagrams = slot[..metadata.len].chunks(metadata.stride.max(1));
+            datagrams
+                .chain((metadata.len == 0).then_some(&[][..]))
+                .map(move |data| (metadata, data))
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::IpAddr;
-
     use super::*;
 
     fn bind_socket(address: &str) -> (QuicSocket, SocketAddr) {

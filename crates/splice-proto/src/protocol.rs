@@ -15,12 +15,14 @@ pub enum Protocol {
     Wss,
     Quic,
     WebTransport,
+    /// A flow of plain datagrams. It needs wire version 3.
+    Udp,
 }
 
 impl Protocol {
     /// Every scheme.
-    pub const ALL: [Self; 6] =
-        [Self::Tcp, Self::Tls, Self::Ws, Self::Wss, Self::Quic, Self::WebTransport];
+    pub const ALL: [Self; 7] =
+        [Self::Tcp, Self::Tls, Self::Ws, Self::Wss, Self::Quic, Self::WebTransport, Self::Udp];
 
     /// Returns the scheme as a URL spells it.
     pub fn as_str(self) -> &'static str {
@@ -34,12 +36,12 @@ impl Protocol {
 
     /// Returns whether the port of a listen URL is a UDP port.
     pub fn has_udp_port(self) -> bool {
-        self.is_quic()
+        self.is_quic() || self == Self::Udp
     }
 
     /// Returns whether a connection carries datagrams, and no bytes of its own.
     pub fn has_datagrams(self) -> bool {
-        self.is_quic()
+        self.has_udp_port()
     }
 
     /// Returns whether clients send a TLS ClientHello.

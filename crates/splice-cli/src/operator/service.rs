@@ -80,8 +80,8 @@ pub struct ServiceName {
 pub struct Definition {
     #[command(flatten)]
     service: ServiceName,
-    /// SCHEME://IP:PORT[/PATH][?server_name=NAME&alpn=ID], where SCHEME is tcp, tls, ws, wss, quic or
-    /// webtransport. The IP 0.0.0.0 means each gateway's own public address. NAME may be *.DOMAIN.
+    /// SCHEME://IP:PORT[/PATH][?server_name=NAME&alpn=ID], where SCHEME is tcp, tls, ws, wss, quic,
+    /// webtransport or udp. The IP 0.0.0.0 means each gateway's own public address. NAME may be *.DOMAIN.
     #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_listen_url)]
     listen: Vec<ListenUrl>,
     #[command(flatten)]

@@ -11,7 +11,8 @@ use splice_api::Scheme;
 use splice_proto::{
     frame::{AbortReason, ConnectionInfo, StreamKind},
     listen::RouteStamp,
-    tunnel::OpenError,
+    tunnel::{Offsets, OpenError},
+    version::DEFAULT_WIRE_VERSION,
 };
 
 use super::WorkerCore;
@@ -70,7 +71,8 @@ pub(super) enum Phase {
 
 impl<L: Copy> WorkerCore<L> {
     /// Adds a client whose handshake may be unfinished, and dials its likely service meanwhile. The
-    /// driver keeps the client's `Lease`, and must call [`Self::close_client`] in the end.
+    /// driver keeps the client's `Lease`, and must call [`Self::close_client`] in the end. A UDP
+    /// flow has no handshake, and passes no `service`.
     pub fn add_client(
         &mut self,
         scheme: Scheme,
@@ -78,7 +80,7 @@ impl<L: Copy> WorkerCore<L> {
         service: Option<&Arc<Service>>,
         create_leg: impl FnOnce(ClientKey) -> L,
     ) -> ClientKey {
-        service.and_then(|service| self.follow_service(service, BackendClass::from_scheme(scheme)));
+        service.and_then(|service| self.follow_service(service, BackendClass::new(scheme, 0)));
         let key = self.clients.insert_with_key(|key| Client {
             leg: create_leg(key),
             phase: Phase::Handshaking,
@@ -109,8 +111,8 @@ impl<L: Copy> WorkerCore<L> {
             return;
         };
         client.service = Some(service.clone());
-        let Some(service) = self.follow_service(service, BackendClass::from_scheme(info.protocol))
-        else {
+        let class = BackendClass::new(info.protocol, info.public_address.port());
+        let Some(service) = self.follow_service(service, class) else {
             return self.fail_client(key, AbortReason::ServiceDeleted.into());
         };
         self.clients[key].phase = Phase::Waiting(service, info, stamp);
@@ -191,11 +193,29 @@ impl<L: Copy> WorkerCore<L> {
 
     /// Removes a client and records why. Its stream is aborted unless both directions have ended.
     pub fn close_client(&mut self, key: ClientKey, reason: CloseReason, detail: Option<String>) {
+        self.remove_client(key, reason, detail, None);
+    }
+
+    /// Like [`Self::close_client`], with the bytes of a flow's datagrams, which no tunnel counts.
+    pub(crate) fn close_flow(&mut self, key: ClientKey, reason: CloseReason, offsets: Offsets) {
+        self.remove_client(key, reason, None, Some(offsets));
+    }
+
+    fn remove_client(
+        &mut self,
+        key: ClientKey,
+        reason: CloseReason,
+        detail: Option<String>,
+        offsets: Option<Offsets>,
+    ) {
         self.set_client_timer(key, None);
         let Some(client) = self.clients.remove(key) else { return };
-        let service = client.service.as_ref().and_then(|service| {
-            self.find_backend_key(service.id, BackendClass::from_scheme(client.scheme))
-        });
+        let service = match client.phase {
+            Phase::Open(stream) => Some(stream.tunnel.service),
+            _ => client.service.as_ref().and_then(|service| {
+                self.find_backend_key(service.id, BackendClass::new(client.scheme, 0))
+            }),
+        };
         let backend = service.and_then(|key| self.backends.get(key));
         let mut record = Box::new(CloseRecord {
             service: client.service,
@@ -203,6 +223,7 @@ impl<L: Copy> WorkerCore<L> {
             duration: Some(self.now - client.start_time),
             backend: backend.map(|backend| backend.get_status(self.now)).unwrap_or_default(),
             detail,
+            offsets,
             ..CloseRecord::new(reason, client.address)
         });
         if let Phase::Open(stream) = client.phase {
@@ -213,7 +234,7 @@ impl<L: Copy> WorkerCore<L> {
                 record.reason = AbortReason::Takeover.into();
             }
             if let Some(tunnel) = self.get_tunnel(stream.tunnel) {
-                record.offsets = tunnel.offsets(stream.id);
+                record.offsets = offsets.or(tunnel.offsets(stream.id));
                 tunnel.remove_stream(stream.id, reason.to_abort_reason());
             }
         }
@@ -331,6 +352,9 @@ impl<L: Copy> WorkerCore<L> {
         let has_link = backend.upstream.has_holder_link() && !needs_answer;
         let tunnel = backend.upstream.tunnel_mut();
         let tunnel = tunnel.filter(|_| has_link || can_stall);
+        let is_outdated = info.protocol == Scheme::Udp
+            && tunnel.as_ref().is_some_and(|it| it.wire_version() == DEFAULT_WIRE_VERSION);
+        let tunnel = tunnel.filter(|_| !is_outdated);
         let result = tunnel.map(|it| {
             it.open_stamped_stream(StreamKind::Connection(info.clone()), Some(stamp), leg)
         });
@@ -345,6 +369,7 @@ impl<L: Copy> WorkerCore<L> {
             }
             Some(Err(OpenError::TextTooLong)) => CloseReason::HandshakeFailed,
             _ if !is_overdue => return false,
+            None if is_outdated && has_link => CloseReason::OutdatedInstance,
             None if self.can_wait_with_other_tunnel(key, service) => {
                 self.set_client_timer(key, Some(self.settings.connect_timeout));
                 return false;

@@ -37,6 +37,9 @@ const MAX_REDIAL_COUNT: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct BackendState {
     pub service_id: ServiceId,
+    /// The public port, if the clients are UDP flows. The driver transfers it beside this state.
+    #[serde(skip)]
+    pub udp_port: Option<u16>,
     upstream: UpstreamState,
     move_id: Option<MoveId>,
     time_since_holder_input: Option<Duration>,
@@ -89,10 +92,11 @@ impl<L: Copy> WorkerCore<L> {
     /// Afterwards, either continue as before or call [`Self::release_backends`].
     pub fn export_backends(&self) -> impl Iterator<Item = (BackendState, BackendKeys)> {
         self.list_transferable_keys().into_iter().map(|(key, keys)| {
-            let Backend { service, upstream, move_id, .. } = &self.backends[key];
+            let Backend { service, upstream, move_id, class, .. } = &self.backends[key];
             let clients = keys.clients.iter().map(|&key| &self.clients[key]);
             let state = BackendState {
                 service_id: service.id,
+                udp_port: if let BackendClass::Udp(port) = *class { Some(port) } else { None },
                 upstream: upstream.export_state(self.now),
                 move_id: *move_id,
                 time_since_holder_input: service.last_holder_input.lock().map(|it| self.now - it),
@@ -128,12 +132,8 @@ impl<L: Copy> WorkerCore<L> {
     ) -> Result<ImportedBackend, CheckpointError> {
         let (settings, pools) = (self.settings.tunnel.clone(), self.map.private_networks.clone());
         let upstream = Upstream::import_state(state.upstream, settings, pools, self.now)?;
-        let key = self.insert_backend(Backend::new(
-            service.clone(),
-            BackendClass::Tcp,
-            upstream,
-            self.now,
-        ));
+        let class = state.udp_port.map_or(BackendClass::Tcp, BackendClass::Udp);
+        let key = self.insert_backend(Backend::new(service.clone(), class, upstream, self.now));
         *service.last_holder_input.lock() =
             state.time_since_holder_input.and_then(|duration| self.now.checked_sub(duration));
         let (backend, mut links) = (&mut self.backends[key], Vec::new());

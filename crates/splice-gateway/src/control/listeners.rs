@@ -7,7 +7,7 @@ use std::{
 };
 
 use socket2::Socket;
-use splice_api::{ListenError, ListenUrl, PublicSocket};
+use splice_api::{ListenError, ListenUrl, PublicSocket, Scheme};
 use splice_gateway_core::{Admission, Directory, UrlChange};
 use splice_proto::{id::ServiceId, listen::to_wildcard};
 
@@ -17,6 +17,7 @@ use crate::{
     mailbox::Mailboxes,
     quic::{self, QuicResources},
     tcp::{Listener, Message},
+    udp::{self, UdpResources},
     upgrade::messages::ListenerState,
 };
 
@@ -30,9 +31,12 @@ pub(super) struct Listeners {
     directory: Arc<Directory>,
     tcp_mailboxes: Arc<Mailboxes<Message>>,
     quic: Arc<QuicResources>,
+    udp: UdpResources,
     sockets: BTreeMap<SocketKey, BoundAddress>,
     /// The sockets that changed, or that could not be bound.
     unsettled_keys: BTreeSet<SocketKey>,
+    /// The sockets that no URL needs, but that still receive for UDP flows.
+    lingering_keys: BTreeSet<SocketKey>,
     /// Spreads listeners round-robin over the workers.
     bind_count: usize,
 }
@@ -40,12 +44,24 @@ pub(super) struct Listeners {
 /// A wildcard address is ordered just before the addresses that it covers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SocketKey {
-    is_udp: bool,
+    kind: SocketKind,
     port: u16,
     address: SocketAddr,
 }
 
+/// In the order of reconciliation, so a plain UDP socket closes before QUIC binds its address.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SocketKind {
+    Tcp,
+    Udp,
+    Quic,
+}
+
 impl SocketKey {
+    fn new(kind: SocketKind, address: SocketAddr) -> Self {
+        Self { kind, port: address.port(), address }
+    }
+
     fn to_wildcard(self) -> Self {
         Self { address: to_wildcard(self.address), ..self }
     }
@@ -63,7 +79,8 @@ enum State {
     #[default]
     Unbound,
     Failed(String),
-    Udp {
+    Udp(Arc<udp::Listener>),
+    Quic {
         _listener: Arc<quic::Listener>,
     },
     Tcp {
@@ -79,16 +96,19 @@ impl Listeners {
         directory: Arc<Directory>,
         tcp_mailboxes: Arc<Mailboxes<Message>>,
         quic: Arc<QuicResources>,
+        udp: UdpResources,
     ) -> Self {
-        let (sockets, unsettled_keys, bind_count) = Default::default();
+        let (sockets, unsettled_keys, lingering_keys, bind_count) = Default::default();
         Self {
             config,
             admission,
             directory,
             tcp_mailboxes,
             quic,
+            udp,
             sockets,
             unsettled_keys,
+            lingering_keys,
             bind_count,
         }
     }
@@ -131,6 +151,7 @@ impl Listeners {
     /// of failures.
     pub(super) fn reconcile_sockets(&mut self) -> usize {
         let mut keys = std::mem::take(&mut self.unsettled_keys);
+        keys.append(&mut self.lingering_keys);
         while let Some(key) = keys.pop_first() {
             let Some(mut socket) = self.sockets.remove(&key) else { continue };
             // The kernel refuses a wildcard socket beside a specific one. So the specific ones
@@ -145,10 +166,17 @@ impl Listeners {
                 keys.insert(covered_key);
             }
             if socket.url_counts.is_empty() {
-                self.free_address(socket.state);
+                if matches!(socket.state, State::Udp(_)) && self.should_linger(key) {
+                    self.lingering_keys.insert(key);
+                    self.sockets.insert(key, socket);
+                } else {
+                    self.free_address(socket.state);
+                }
                 continue;
             }
-            if self.is_bound(key.to_wildcard()) || (!key.is_udp && !self.admission.is_accepting()) {
+            if self.is_bound(key.to_wildcard())
+                || (key.kind == SocketKind::Tcp && !self.admission.is_accepting())
+            {
                 self.unbind_socket(std::mem::take(&mut socket.state));
             } else if matches!(socket.state, State::Unbound | State::Failed(_)) {
                 socket.state = self.bind_socket(key).unwrap_or_else(|error| {
@@ -191,15 +219,43 @@ impl Listeners {
                 self.assign_worker(listener.into())
             } else if let Ok(listener) = self.quic.bind_listener(address, Some(sockets)) {
                 udp_listeners.push(listener.clone());
-                State::Udp { _listener: listener }
+                State::Quic { _listener: listener }
             } else {
                 State::Unbound
             };
-            let key = SocketKey { is_udp, port: address.port(), address };
+            let key =
+                SocketKey::new(if is_udp { SocketKind::Quic } else { SocketKind::Tcp }, address);
             self.sockets.entry(key).or_default().state = state;
             self.unsettled_keys.insert(key);
         }
         udp_listeners
+    }
+
+    /// Returns the sockets of `udp://` listeners.
+    pub(super) fn export_udp_sockets<'a>(
+        &'a self,
+        descriptors: &mut ExportedDescriptors<'a>,
+    ) -> Vec<ListenerState> {
+        let export_socket = |socket: &'a BoundAddress| {
+            let State::Udp(listener) = &socket.state else { return None };
+            let sockets = vec![descriptors.push(&listener.socket)];
+            Some(ListenerState { is_udp: true, address: listener.address, sockets })
+        };
+        self.sockets.values().filter_map(export_socket).collect()
+    }
+
+    /// Continues the sockets of a predecessor's [`Self::export_udp_sockets`].
+    pub(super) fn inherit_udp_sockets(
+        &mut self,
+        inherited: Vec<ListenerState<Socket>>,
+    ) -> std::io::Result<()> {
+        for ListenerState { address, mut sockets, .. } in inherited {
+            let key = SocketKey::new(SocketKind::Udp, address);
+            let listener = self.udp.bind_listener(address, sockets.pop())?;
+            self.sockets.entry(key).or_default().state = State::Udp(listener);
+            self.unsettled_keys.insert(key);
+        }
+        Ok(())
     }
 
     /// Forgets every socket, and leaves it listening for the successor.
@@ -228,7 +284,8 @@ impl Listeners {
             self.sockets.get(key).is_some_and(|socket| matches!(socket.state, State::Failed(_)))
         };
         let keys = self.unsettled_keys.iter().filter(has_failed).take(MAX_REPORTED_ERROR_COUNT);
-        keys.map(|&SocketKey { is_udp, address, .. }| PublicSocket { is_udp, address }).collect()
+        keys.map(|key| PublicSocket { is_udp: key.kind != SocketKind::Tcp, address: key.address })
+            .collect()
     }
 
     fn list_covered_keys(&self, wildcard: SocketKey) -> Vec<SocketKey> {
@@ -236,9 +293,21 @@ impl Listeners {
         later_keys.take_while(|key| key.to_wildcard() == wildcard).collect()
     }
 
+    /// Returns whether the socket `key` has flows, and no QUIC URL needs its address.
+    fn should_linger(&self, key: SocketKey) -> bool {
+        let quic_key = SocketKey { kind: SocketKind::Quic, ..key };
+        let is_needed = |other: &SocketKey| {
+            let is_overlapping = [quic_key, quic_key.to_wildcard()].contains(other);
+            (is_overlapping || other.to_wildcard() == quic_key)
+                && !self.sockets[other].url_counts.is_empty()
+        };
+        self.udp.flows.has_flows(key.address)
+            && !self.list_covered_keys(quic_key.to_wildcard()).iter().any(is_needed)
+    }
+
     fn is_bound(&self, key: SocketKey) -> bool {
         let state = self.sockets.get(&key).map(|socket| &socket.state);
-        matches!(state, Some(State::Tcp { .. } | State::Udp { .. }))
+        matches!(state, Some(State::Tcp { .. } | State::Udp(_) | State::Quic { .. }))
     }
 
     /// Unbinds a socket without waiting for its worker.
@@ -250,8 +319,10 @@ impl Listeners {
     }
 
     fn bind_socket(&mut self, key: SocketKey) -> std::io::Result<State> {
-        if key.is_udp {
-            return Ok(State::Udp { _listener: self.quic.bind_listener(key.address, None)? });
+        if key.kind == SocketKind::Udp {
+            return self.udp.bind_listener(key.address, None).map(State::Udp);
+        } else if key.kind == SocketKind::Quic {
+            return Ok(State::Quic { _listener: self.quic.bind_listener(key.address, None)? });
         }
         let listener = Listener::bind(key.address, &self.config, &self.admission.listeners)?;
         Ok(self.assign_worker(listener.into()))
@@ -276,13 +347,11 @@ impl Listeners {
         } else {
             self.directory.resolve_address(url.get_address())
         };
-        addresses
-            .into_iter()
-            .map(|address| SocketKey {
-                address,
-                port: address.port(),
-                is_udp: url.scheme.has_udp_port(),
-            })
-            .collect()
+        let kind = match url.scheme {
+            Scheme::Udp => SocketKind::Udp,
+            scheme if scheme.is_quic() => SocketKind::Quic,
+            _ => SocketKind::Tcp,
+        };
+        addresses.into_iter().map(|address| SocketKey::new(kind, address)).collect()
     }
 }

@@ -232,6 +232,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         metrics.budget_used_bytes.set(used_bytes);
         metrics.budget_peak_bytes.set(metrics.budget_peak_bytes.get().max(used_bytes));
         metrics.connections.set(session.count_connections() as i64);
+        metrics.udp_flows.set(data_path.udp.flows.count_flows() as i64);
         metrics.available_descriptors.set(admission.count_available_descriptors() as i64);
         metrics.handshakes.set(admission.tcp_handshakes.get_count() as i64);
         metrics.quic_handshakes.set(admission.quic_handshakes.get_count() as i64);

@@ -84,7 +84,7 @@ impl Session {
         certificates: Arc<Certificates>,
         ticketer: Arc<Ticketer>,
     ) -> Self {
-        let DataPath { config, admission, directory, balancer, tcp, quic, .. } = &*data_path;
+        let DataPath { config, admission, directory, balancer, tcp, quic, udp, .. } = &*data_path;
         Self {
             services: ServiceTable::new(directory.clone(), balancer.clone()).into(),
             listeners: RefCell::new(Listeners::new(
@@ -93,6 +93,7 @@ impl Session {
                 directory.clone(),
                 tcp.mailboxes.clone(),
                 quic.clone(),
+                udp.clone(),
             )),
             authority,
             certificates,

@@ -186,7 +186,13 @@ fn send_offer(
         auxiliary_sockets: resources.auxiliary_sockets.export_sockets(descriptors),
         predecessors,
     };
-    channel.send(&OfferResult::Ok(offer), descriptors).map(|()| reports)
+    channel.send(&OfferResult::Ok(offer), descriptors)?;
+    let descriptors = &mut ExportedDescriptors::default();
+    let udp_sockets = tcp_listeners.export_udp_sockets(descriptors);
+    if !udp_sockets.is_empty() {
+        channel.send(&TunnelExport::UdpSockets(udp_sockets), descriptors)?;
+    }
+    Ok(reports)
 }
 
 /// Freezes the workers until the successor commits. After an error they continue.

@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use socket2::Socket;
-use splice_gateway_core::upgrade::{Successor, SuccessorAction, SuccessorInput};
+use splice_gateway_core::{
+    udp::select_worker,
+    upgrade::{Successor, SuccessorAction, SuccessorInput},
+};
 use splice_identity::Identity;
 use splice_proto::id::Incarnation;
 
@@ -138,7 +141,7 @@ impl PendingUpgrade {
                 }
                 SuccessorAction::SendPrepared => {
                     self.channel.try_send(&Reply::Prepared)?;
-                    self.receive_export(data_path, &mut tunnel)?
+                    self.receive_export(session, data_path, &mut tunnel)?
                 }
                 // The worker decodes the tunnel while the next ones arrive.
                 SuccessorAction::Import(index) => {
@@ -146,7 +149,7 @@ impl PendingUpgrade {
                         tunnel.take().is_some_and(|it| self.workers[index].send(it).is_ok()),
                         "a worker has failed"
                     );
-                    self.receive_export(data_path, &mut tunnel)?
+                    self.receive_export(session, data_path, &mut tunnel)?
                 }
                 SuccessorAction::SendCommit => break,
             };
@@ -184,23 +187,39 @@ impl PendingUpgrade {
 
     fn receive_export(
         &self,
+        session: &Session,
         data_path: &DataPath,
         tunnel: &mut Option<Import>,
     ) -> Result<SuccessorInput> {
-        match self.channel.receive(RECEIVE_TIMEOUT)? {
-            (TunnelExport::End(holders), _) => {
-                holders.into_iter().for_each(|it| data_path.directory.record_followed_holder(it));
-                Ok(SuccessorInput::End)
-            }
-            (
-                TunnelExport::Tunnel { service_id, worker_index, client_count, state },
-                descriptors,
-            ) => {
-                let service = data_path.directory.get_service(service_id);
-                let service =
-                    service.with_context(|| format!("the map has no service {service_id}"))?;
-                *tunnel = Some(Import::Tunnel(service, state, descriptors));
-                Ok(SuccessorInput::Tunnel { worker_index, client_count })
+        loop {
+            match self.channel.receive(RECEIVE_TIMEOUT)? {
+                (TunnelExport::UdpSockets(sockets), mut descriptors) => {
+                    let sockets = sockets.into_iter().map(|it| it.take_sockets(&mut descriptors));
+                    let sockets = sockets.collect::<Result<_>>()?;
+                    session.listeners.borrow_mut().inherit_udp_sockets(sockets)?;
+                }
+                (TunnelExport::UdpFlows { port, state }, descriptors) => {
+                    let directory = data_path.directory.clone();
+                    let import = Import::UdpFlows { port, directory, state, descriptors };
+                    let worker = &self.workers[select_worker(port, self.workers.len())];
+                    ensure!(worker.send(import).is_ok(), "a worker has failed");
+                }
+                (TunnelExport::End(holders), _) => {
+                    holders
+                        .into_iter()
+                        .for_each(|it| data_path.directory.record_followed_holder(it));
+                    return Ok(SuccessorInput::End);
+                }
+                (
+                    TunnelExport::Tunnel { service_id, worker_index, client_count, state },
+                    descriptors,
+                ) => {
+                    let service = data_path.directory.get_service(service_id);
+                    let service =
+                        service.with_context(|| format!("the map has no service {service_id}"))?;
+                    *tunnel = Some(Import::Tunnel(service, state, descriptors));
+                    return Ok(SuccessorInput::Tunnel { worker_index, client_count });
+                }
             }
         }
     }

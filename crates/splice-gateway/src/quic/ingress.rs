@@ -82,7 +82,8 @@ impl QuicDriver {
         if self.read_listener(key, 1, &mut batch, core) {
             self.readable_attempt_sockets.push_back(key);
         }
-        self.has_unsteered_socket |= batch.iter_datagrams().any(|(_, it)| !has_long_header(it));
+        self.has_unsteered_socket |=
+            batch.iter_datagrams().any(|(_, it)| !(it.is_empty() || has_long_header(it)));
         self.batch = Some(batch);
     }
 

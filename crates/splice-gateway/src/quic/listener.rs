@@ -118,7 +118,7 @@ impl Listener {
         &self,
         batch: &'a ReceiveBatch,
     ) -> impl Iterator<Item = (Path, &'a [u8])> {
-        batch.iter_datagrams().map(|(metadata, packet)| {
+        batch.iter_datagrams().filter(|(_, packet)| !packet.is_empty()).map(|(metadata, packet)| {
             let public_ip = metadata.dst_ip.unwrap_or(self.address.ip());
             let path = Path {
                 client_address: metadata.addr,
@@ -186,7 +186,7 @@ fn bind_socket(address: SocketAddr) -> io::Result<QuicSocket> {
     QuicSocket::bind(socket, address)
 }
 
-fn create_public_socket(address: SocketAddr) -> io::Result<Socket> {
+pub(crate) fn create_public_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = create_udp_socket(address)?;
     socket.set_reuse_port(true)?;
     if address.is_ipv6() {

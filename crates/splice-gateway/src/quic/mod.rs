@@ -62,7 +62,7 @@ use std::{
 
 use deferred::DeferredAttempts;
 use forwarding::{Roster, to_gateway_id};
-pub(crate) use listener::Listener;
+pub(crate) use listener::{Listener, create_public_socket};
 use message::{Attempt, Message};
 use mio::{Interest, Registry, unix::SourceFd};
 use packet_pool::{PacketHandle, PacketPool};

@@ -42,7 +42,7 @@ impl PendingEvents {
     }
 
     pub(super) fn record_close(&self, record: &CloseRecord) {
-        if record.reason != CloseReason::Finished {
+        if !matches!(record.reason, CloseReason::Finished | CloseReason::IdleTimeout) {
             let service = record.service.as_ref().map(|service| service.name.clone());
             *self.reset_counts.lock().entry((service, record.reason.as_str())).or_default() += 1;
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use splice_client::ControlAddresses;
 pub(crate) use splice_gateway_core::upgrade::format::{PredecessorStatus, Reply};
-use splice_gateway_core::{BackendState, FollowedHolder};
+use splice_gateway_core::{BackendState, FollowedHolder, udp::FlowState};
 use splice_identity::CredentialFiles;
 use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
@@ -93,6 +93,15 @@ pub(crate) enum TunnelExport {
         state: Vec<u8>,
     },
     End(Vec<FollowedHolder>),
+    /// The sockets of `udp://` listeners, if there are any. Release 0.4.0 lacks this variant and the
+    /// next, and cannot read a map with such a URL either.
+    UdpSockets(Vec<ListenerState>),
+    /// The worker of `port` decodes the [`FlowExport`] in `state`.
+    UdpFlows {
+        port: u16,
+        #[serde(with = "serde_bytes")]
+        state: Vec<u8>,
+    },
 }
 
 /// One tunnel with its links and clients.
@@ -101,6 +110,14 @@ pub(super) struct TunnelState {
     pub(super) backend: BackendState,
     pub(super) links: Vec<LinkState>,
     pub(super) clients: Vec<ClientState>,
+}
+
+/// UDP flows of one public port.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FlowExport {
+    /// The tunnel whose clients they are. Ended flows have none.
+    pub(super) tunnel: Option<(BackendState, Vec<LinkState>)>,
+    pub(super) flows: Vec<FlowState>,
 }
 
 /// From a predecessor, after the commit.

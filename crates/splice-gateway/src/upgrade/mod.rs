@@ -2,6 +2,7 @@
 
 mod channel;
 pub(crate) mod messages;
+mod udp;
 mod worker;
 
 pub(crate) use channel::{Channel, UpgradeListener};

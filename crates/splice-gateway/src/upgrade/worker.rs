@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use splice_gateway_core::Service;
+use splice_gateway_core::{Directory, Service};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
@@ -48,6 +48,13 @@ pub(crate) enum Import {
     Reserve(usize),
     /// An encoded [`TunnelState`].
     Tunnel(Arc<Service>, Vec<u8>, ImportedDescriptors),
+    /// An encoded `FlowExport`.
+    UdpFlows {
+        port: u16,
+        directory: Arc<Directory>,
+        state: Vec<u8>,
+        descriptors: ImportedDescriptors,
+    },
     /// Reply with the first error of the earlier imports.
     Report(mpsc::Sender<Result<()>>),
     Commit,
@@ -58,12 +65,14 @@ impl Worker {
     pub(crate) fn run_export(&mut self, request: ExportRequest) {
         self.core.prepare_export();
         self.run_actions();
+        let udp_listeners = self.udp.prepare_export(&mut self.core);
         // The receiver is gone if the upgrade has already failed.
         let _ = request.result.send(self.export_tunnels(&request.channel));
         let Ok(commit) = request.commit.recv() else { return };
         let released = self.core.release_backends();
         released.links.into_iter().for_each(|key| self.links.release_link(key));
         released.clients.into_iter().for_each(|key| self.tcp.clients.release_client(key));
+        self.udp.release_listeners(udp_listeners);
         self.tcp.start_forwarding(commit.connections);
         self.quic.release_listeners(commit.forwarding_socket);
         self.run_actions();
@@ -79,6 +88,10 @@ impl Worker {
                     error =
                         error.or_else(|| self.import_tunnel(&service, &state, descriptors).err());
                 }
+                Import::UdpFlows { port, directory, state, descriptors } => {
+                    error = error
+                        .or_else(|| self.import_flows(port, &directory, &state, descriptors).err());
+                }
                 Import::Report(reply) => _ = reply.send(error.take().map_or(Ok(()), Err)),
                 Import::Commit => return true,
             }
@@ -88,6 +101,10 @@ impl Worker {
 
     fn export_tunnels(&mut self, channel: &Channel) -> Result<()> {
         for (backend, keys) in self.core.export_backends() {
+            if let Some(port) = backend.udp_port {
+                self.export_flows(port, backend, &keys, channel)?;
+                continue;
+            }
             let mut descriptors = ExportedDescriptors::default();
             let links = keys.links.iter().map(|&key| self.links.export_link(key, &mut descriptors));
             let links = links.collect::<Result<_>>()?;
@@ -101,7 +118,7 @@ impl Worker {
             };
             channel.send(&transfer, &descriptors)?;
         }
-        Ok(())
+        self.export_ended_flows(channel)
     }
 
     fn import_tunnel(

@@ -72,7 +72,7 @@ fn get_handshake(url: &ListenUrl) -> Handshake<'_> {
     let default_alpn = (url.scheme == Scheme::WebTransport).then_some("h3");
     let server_name = url.server_name.as_deref();
     match url.scheme {
-        Scheme::Tcp => Handshake::None,
+        Scheme::Tcp | Scheme::Udp => Handshake::None,
         Scheme::Ws => Handshake::Http { server_name },
         _ => Handshake::Tls { server_name, alpn: url.alpn.as_deref().or(default_alpn) },
     }

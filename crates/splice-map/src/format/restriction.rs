@@ -1,10 +1,10 @@
 //! Keeps what version 4 lacks out of a log in that version. No leader writes an older one.
 
 use serde_with::ser::SerializeAsWrap;
-use splice_api::{ApiError, ErrorCode};
+use splice_api::{ApiError, ErrorCode, ListenUrl, Release, Scheme};
 
 use super::{FormatVersion, Stored};
-use crate::{Command, snapshot::read_version_number};
+use crate::{Command, TemplateCommand, snapshot::read_version_number};
 
 impl Command {
     /// Returns the command as `version` can carry it. What a newer node reports beyond that is
@@ -12,6 +12,13 @@ impl Command {
     pub fn restrict_to_version(mut self, version: FormatVersion) -> Result<Self, ApiError> {
         if version == FormatVersion::CURRENT {
             return Ok(self);
+        }
+        if self.has_udp_url() {
+            let message = format!(
+                "udp:// needs release {} on every node: upgrade every control node first",
+                Release::FIRST_WITH_UDP
+            );
+            return Err(ApiError::new(ErrorCode::Refused, message));
         }
         let is_supported = match &mut self {
             Self::AgentReports { reports, .. } => {
@@ -35,6 +42,20 @@ impl Command {
             }
         };
         is_supported.then_some(self).ok_or_else(|| version.build_upgrade_error())
+    }
+
+    /// Returns whether the command stores a `udp://` URL.
+    pub fn has_udp_url(&self) -> bool {
+        let has_udp = |urls: &[ListenUrl]| urls.iter().any(|url| url.scheme == Scheme::Udp);
+        match self {
+            Self::CreateService(spec) => has_udp(&spec.listen),
+            Self::UpdateService { update, .. } => update.listen.as_deref().is_some_and(has_udp),
+            Self::ApplyServices(specs) => specs.iter().any(|spec| has_udp(&spec.listen)),
+            Self::Template(TemplateCommand::Set { template, .. }) => {
+                template.listen.iter().any(|url| url.to_ascii_lowercase().starts_with("udp://"))
+            }
+            _ => false,
+        }
     }
 }
 

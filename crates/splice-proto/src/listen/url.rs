@@ -16,8 +16,8 @@ use crate::protocol::Protocol as Scheme;
 
 /// `SCHEME://IP:PORT[/PATH][?server_name=NAME&alpn=ID]`.
 ///
-/// Parsing drops the parameters that the scheme's clients do not send: both for `tcp`, and `alpn`
-/// for `ws`, whose server name is the `Host` header. It keeps a final dot and an IPv4-mapped IP, so
+/// Parsing drops the parameters that the scheme's clients do not send: both for `tcp` and `udp`, and
+/// `alpn` for `ws`, whose server name is the `Host` header. It keeps a final dot and an IPv4-mapped IP, so
 /// that a stored URL prints as it was written.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -115,7 +115,7 @@ impl ListenUrl {
 
     pub(super) fn get_preamble(&self) -> Preamble {
         match self.scheme {
-            Scheme::Tcp => Preamble::None,
+            Scheme::Tcp | Scheme::Udp => Preamble::None,
             Scheme::Ws => Preamble::HttpHead,
             _ => Preamble::ClientHello,
         }
@@ -222,7 +222,7 @@ fn parse_url(text: &str) -> Result<ListenUrl, &'static str> {
     let scheme = Scheme::ALL
         .into_iter()
         .find(|candidate| candidate.as_str().eq_ignore_ascii_case(scheme))
-        .ok_or("the scheme must be tcp, tls, ws, wss, quic or webtransport")?;
+        .ok_or("the scheme must be tcp, tls, ws, wss, quic, webtransport or udp")?;
     let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
     let (address, path) = address.split_once('/').unwrap_or((address, ""));
     let address: SocketAddr = address
@@ -246,7 +246,7 @@ fn parse_url(text: &str) -> Result<ListenUrl, &'static str> {
             return Err("a parameter is repeated");
         }
     }
-    url.server_name.take_if(|_| scheme == Scheme::Tcp);
+    url.server_name.take_if(|_| matches!(scheme, Scheme::Tcp | Scheme::Udp));
     url.alpn.take_if(|_| !scheme.is_encrypted());
     Ok(url)
 }
@@ -277,7 +277,7 @@ mod tests {
 
     #[test]
     fn drops_parameters_that_plaintext_clients_do_not_send() {
-        for (scheme, expected) in [("tcp", ""), ("ws", "?server_name=a")] {
+        for (scheme, expected) in [("tcp", ""), ("udp", ""), ("ws", "?server_name=a")] {
             let text = format!("{scheme}://0.0.0.0:80?server_name=a&alpn=b");
             let url: ListenUrl = text.parse().unwrap();
             assert_eq!(url.to_string(), format!("{scheme}://0.0.0.0:80{expected}"));
@@ -309,6 +309,7 @@ mod tests {
         for (text, other) in [
             ("TCP://[::ffff:192.0.2.1]:80/", "tcp://192.0.2.1:80"),
             ("tcp://[::ffff:0.0.0.0]:80", "tcp://0.0.0.0:80"),
+            ("UDP://0.0.0.0:80", "quic://192.0.2.1:80?server_name=a.test"),
             ("tls://[0:0::0]:1?server_name=*.A.Test.", "tls://[::]:1?server_name=*.a.test"),
             ("ws://0.0.0.0:80//x/../%6datch/./a%2fb/é/", "ws://0.0.0.0:80/match/a%2Fb/%C3%A9"),
         ] {

@@ -1,0 +1,31 @@
+//! Keeps `udp://` URLs from the nodes of release 0.4.0, which cannot read a map that has one.
+
+use splice_api::{ApiError, ErrorCode, Release};
+use splice_map::{RouteMap, Scheduler};
+
+/// Fails if a gateway or an agent has reported an earlier release than the first with UDP.
+pub fn check_node_releases(
+    scheduler: &Scheduler,
+    map: &RouteMap,
+    now_ms: u64,
+) -> Result<(), ApiError> {
+    let gateways = scheduler.list_gateways(map, now_ms).into_iter();
+    let gateways = gateways.filter_map(|it| Some(("gateway", it.name, it.load?.release)));
+    let hosts = scheduler.list_hosts(map, now_ms).into_iter();
+    let hosts = hosts.filter_map(|it| Some(("host", it.name, it.load?.release)));
+    let mut nodes = gateways.chain(hosts);
+    let Some((role, name, release)) = nodes.find(|node| node.2 < Some(Release::FIRST_WITH_UDP))
+    else {
+        return Ok(());
+    };
+    if release.is_none() {
+        // That lasts a moment after each upgrade of a gateway, so the caller retries.
+        let message = format!("udp:// must wait until {role} {name} reports its release");
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
+    let message = format!(
+        "udp:// needs release {} on every node: upgrade or remove {role} {name} first",
+        Release::FIRST_WITH_UDP
+    );
+    Err(ApiError::new(ErrorCode::Refused, message))
+}

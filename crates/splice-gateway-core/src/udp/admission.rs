@@ -1,0 +1,157 @@
+//! Decides whether a datagram may open a flow. Its source may be forged, so a refusal stores nothing.
+
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use rustc_hash::FxHashMap;
+use splice_api::Scheme;
+use splice_proto::id::ServiceId;
+
+use super::{
+    DropReason, FlowPath, FlowResources,
+    flow::{Flow, FlowKey, ReturnPath},
+};
+use crate::{
+    Destination, Service,
+    admission::{Source, check_source_share},
+};
+
+const BURST_DURATION: Duration = Duration::from_secs(10);
+/// Sources whose hashes collide share a rate.
+const SOURCE_RATE_COUNT: usize = 4096;
+
+/// One worker's limits on new flows.
+pub(super) struct FlowAdmission {
+    resources: Arc<FlowResources>,
+    /// By service and public port.
+    groups: FxHashMap<(ServiceId, u16), Group>,
+    /// Empty until the first flow.
+    source_rates: Vec<Rate>,
+    hasher: RandomState,
+}
+
+/// The permission to open a flow.
+pub(super) struct Grant {
+    pub service: Arc<Service>,
+    pub destination: Destination,
+    /// The flow that must be removed for it.
+    pub evicted_key: Option<FlowKey>,
+}
+
+/// The flows of one service on one port.
+#[derive(Default)]
+struct Group {
+    flow_count: usize,
+    /// By start time.
+    unconfirmed_flows: BTreeSet<(Instant, FlowKey)>,
+    rate: Rate,
+}
+
+/// The generic cell rate algorithm: the time at which the events so far are paid off.
+#[derive(Default, Clone, Copy)]
+struct Rate(Option<Instant>);
+
+impl FlowAdmission {
+    pub fn new(resources: Arc<FlowResources>) -> Self {
+        let (groups, source_rates, hasher) = Default::default();
+        Self { resources, groups, source_rates, hasher }
+    }
+
+    /// Makes every check of a datagram that has no open flow. `ended_flow` is its earlier one.
+    pub fn admit_flow(
+        &mut self,
+        path: FlowPath,
+        ended_flow: Option<&Flow>,
+        now: Instant,
+    ) -> Result<Grant, DropReason> {
+        let FlowPath { client_address, public_address } = path;
+        let FlowResources { options, directory, admission, flows, .. } = &*self.resources;
+        let is_unicast = |ip: IpAddr| !(ip.is_unspecified() || ip.is_multicast());
+        if client_address.port() == 0
+            || client_address == public_address
+            || !(is_unicast(client_address.ip()) && is_unicast(public_address.ip()))
+        {
+            return Err(DropReason::InvalidSource);
+        }
+        let mut destination = Destination::from_address(Scheme::Udp, public_address);
+        let service = directory.route_destination(&mut destination).ok().map(|it| it.service);
+        if ended_flow.is_some_and(|it| Some(it.service_id) != service.as_ref().map(|it| it.id)) {
+            return Err(DropReason::FormerOwner);
+        }
+        let service = service.ok_or(DropReason::NoService)?;
+        if !admission.is_accepting() {
+            return Err(DropReason::Draining);
+        }
+
+        let (group_key, empty_group) = ((service.id, public_address.port()), Group::default());
+        let group = self.groups.get(&group_key).unwrap_or(&empty_group);
+        let service_rate =
+            group.rate.add_event(options.new_flows_per_s, now).ok_or(DropReason::ServiceRate)?;
+        // Near the limit, a large service only replaces its flows, so that others keep some space.
+        let free_count = options.max_flows.saturating_sub(flows.get_count());
+        let has_space = free_count > 0
+            && group.unconfirmed_flows.len() < options.max_unconfirmed_flows
+            && check_source_share(group.flow_count, free_count, options.max_flows).is_ok();
+        let evicted_key = match has_space || ended_flow.is_some() {
+            true => None,
+            false => Some(group.unconfirmed_flows.first().ok_or(DropReason::FlowLimit)?.1),
+        };
+        if ended_flow.is_none_or(|flow| flow.return_path != ReturnPath::Confirmed) {
+            let rate_per_s = options.new_flows_per_source_per_s;
+            let rate = self.get_source_rate(path, service.id);
+            *rate = rate.add_event(rate_per_s, now).ok_or(DropReason::SourceRate)?;
+        }
+        self.groups.entry(group_key).or_default().rate = service_rate;
+        Ok(Grant { service, destination, evicted_key })
+    }
+
+    pub fn add_flow(&mut self, key: FlowKey, flow: &Flow) {
+        let group = self.groups.entry(get_group_key(flow)).or_default();
+        group.flow_count += 1;
+        if flow.return_path != ReturnPath::Confirmed {
+            group.unconfirmed_flows.insert((flow.start_time, key));
+        }
+    }
+
+    /// Protects `flow` from eviction, and returns its charge to its source.
+    pub fn confirm_flow(&mut self, key: FlowKey, flow: &Flow) {
+        if let Some(group) = self.groups.get_mut(&get_group_key(flow)) {
+            group.unconfirmed_flows.remove(&(flow.start_time, key));
+        }
+        let interval = Duration::from_secs(1) / self.resources.options.new_flows_per_source_per_s;
+        let rate = self.get_source_rate(flow.path, flow.service_id);
+        rate.0 = rate.0.and_then(|time| time.checked_sub(interval));
+    }
+
+    pub fn remove_flow(&mut self, key: FlowKey, flow: &Flow) {
+        let Some(group) = self.groups.get_mut(&get_group_key(flow)) else { return };
+        group.unconfirmed_flows.remove(&(flow.start_time, key));
+        group.flow_count -= 1;
+        if group.flow_count == 0 {
+            self.groups.remove(&get_group_key(flow));
+        }
+    }
+
+    fn get_source_rate(&mut self, path: FlowPath, service_id: ServiceId) -> &mut Rate {
+        self.source_rates.resize(SOURCE_RATE_COUNT, Rate::default());
+        let hash = self.hasher.hash_one((Source::from(path.client_address.ip()), service_id));
+        &mut self.source_rates[hash as usize % SOURCE_RATE_COUNT]
+    }
+}
+
+impl Rate {
+    /// Returns the rate after one more event, unless that would exceed the burst.
+    fn add_event(self, events_per_s: u32, now: Instant) -> Option<Self> {
+        let time = self.0.map_or(now, |time| time.max(now)) + Duration::from_secs(1) / events_per_s;
+        (time <= now + BURST_DURATION).then_some(Self(Some(time)))
+    }
+}
+
+fn get_group_key(flow: &Flow) -> (ServiceId, u16) {
+    (flow.service_id, flow.path.public_address.port())
+}

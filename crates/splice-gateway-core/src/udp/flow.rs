@@ -1,0 +1,148 @@
+//! The state of one flow.
+
+use std::{collections::VecDeque, time::Instant};
+
+use serde::{Deserialize, Serialize};
+use splice_proto::{
+    budget::{Pool, Reservation},
+    id::{ServiceId, StreamId},
+    tunnel::Tunnel,
+};
+
+use super::FlowPath;
+use crate::{ClientKey, Lease, Permit, StreamKey};
+
+/// The limit of QUIC, by RFC 9000, section 8.
+const AMPLIFICATION_FACTOR: u32 = 3;
+const MAX_QUEUE_BYTES: usize = 256 << 10;
+/// What a queued datagram takes besides its payload: spare capacity and its allocation.
+const QUEUE_ENTRY_BYTES: usize = 64;
+
+slotmap::new_key_type! {
+    pub(super) struct FlowKey;
+}
+
+pub(super) struct Flow {
+    pub path: FlowPath,
+    pub service_id: ServiceId,
+    pub start_time: Instant,
+    pub input_time: Instant,
+    /// Its entry among the idle timers. Input does not move that.
+    pub timer_deadline: Instant,
+    pub return_path: ReturnPath,
+    /// `None` once the flow has ended.
+    pub session: Option<Session>,
+    pub _permit: Permit,
+}
+
+/// A flow's client in the worker's core.
+pub(super) struct Session {
+    pub client: ClientKey,
+    /// `None` while the client waits for the tunnel.
+    pub stream: Option<StreamKey>,
+    /// Never empty.
+    pub queue: Option<Box<InputQueue>>,
+    /// The flow is among those that retry their queue.
+    pub is_blocked: bool,
+    /// From the client, and to it.
+    pub byte_counts: [u64; 2],
+    pub _lease: Lease,
+}
+
+/// The evidence that the client's address is its own.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ReturnPath {
+    Unconfirmed {
+        reply_allowance: u32,
+        has_reply: bool,
+    },
+    /// The client has sent a datagram after a reply.
+    Confirmed,
+}
+
+/// Datagrams that the tunnel's log has not accepted yet, oldest first.
+pub(super) struct InputQueue {
+    pub datagrams: VecDeque<Box<[u8]>>,
+    reservation: Reservation,
+}
+
+impl ReturnPath {
+    /// Returns whether this datagram confirms the path.
+    #[inline]
+    pub fn record_input(&mut self, len: usize) -> bool {
+        let Self::Unconfirmed { reply_allowance, has_reply } = self else { return false };
+        *reply_allowance = reply_allowance.saturating_add(AMPLIFICATION_FACTOR * len as u32);
+        if *has_reply {
+            *self = Self::Confirmed;
+        }
+        *self == Self::Confirmed
+    }
+
+    /// Returns whether a reply of `len` bytes may be sent, and counts it.
+    #[inline]
+    pub fn admit_reply(&mut self, len: usize) -> bool {
+        /// Keeps empty replies from being free.
+        const HEADER_BYTES: u32 = 28;
+        let Self::Unconfirmed { reply_allowance, has_reply } = self else { return true };
+        let Some(rest) = reply_allowance.checked_sub(HEADER_BYTES.max(len as u32)) else {
+            return false;
+        };
+        (*reply_allowance, *has_reply) = (rest, true);
+        true
+    }
+}
+
+impl Session {
+    pub fn new(client: ClientKey, stream: Option<StreamKey>, lease: Lease) -> Self {
+        Self { client, stream, queue: None, is_blocked: false, byte_counts: [0; 2], _lease: lease }
+    }
+
+    /// Queues `data`, and returns how many datagrams were dropped for that. `reserved_bytes` of
+    /// `pool` stay free.
+    pub fn queue_datagram(&mut self, data: &[u8], pool: &Pool, reserved_bytes: usize) -> u64 {
+        let mut queue = self.queue.take().unwrap_or_else(|| {
+            InputQueue { datagrams: VecDeque::new(), reservation: pool.create_reservation() }.into()
+        });
+        let (size, mut dropped_count) = (data.len() + QUEUE_ENTRY_BYTES, 0);
+        loop {
+            if queue.reservation.size() + size <= MAX_QUEUE_BYTES
+                && pool.available() >= reserved_bytes
+                && queue.reservation.try_grow(size)
+            {
+                queue.datagrams.push_back(data.into());
+                self.queue = Some(queue);
+                return dropped_count;
+            }
+            dropped_count += 1;
+            if !queue.pop_datagram() {
+                return dropped_count;
+            }
+        }
+    }
+
+    /// Logs up to `max_count` queued datagrams, and returns how many.
+    pub fn flush_queue<L>(
+        &mut self,
+        id: StreamId,
+        tunnel: &mut Tunnel<L>,
+        max_count: usize,
+    ) -> usize {
+        let Some(queue) = &mut self.queue else { return 0 };
+        let mut count = 0;
+        while count < max_count
+            && queue.datagrams.front().is_some_and(|data| tunnel.send_datagram(id, data))
+        {
+            queue.pop_datagram();
+            count += 1;
+        }
+        self.queue.take_if(|queue| queue.datagrams.is_empty());
+        count
+    }
+}
+
+impl InputQueue {
+    fn pop_datagram(&mut self) -> bool {
+        let data = self.datagrams.pop_front();
+        data.map(|data| self.reservation.shrink(data.len() + QUEUE_ENTRY_BYTES)).is_some()
+    }
+}

@@ -1,0 +1,138 @@
+//! The flows of `udp://` listeners. See `journal/udp-flows.md`.
+//!
+//! A flow is one client address at one public address. It belongs to the service that it first
+//! reached until the client has been silent for the idle timeout, even after its stream has ended.
+//! So the players of a finished match never reach the next owner of the port.
+
+mod admission;
+mod flow;
+mod table;
+mod transfer;
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use splice_proto::{budget::Pool, listen::to_wildcard};
+pub use table::FlowTable;
+pub use transfer::FlowState;
+
+use crate::{Admission, Counter, Directory};
+
+/// Identifies a flow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FlowPath {
+    pub client_address: SocketAddr,
+    /// The address that the client dialled. Replies come from it.
+    pub public_address: SocketAddr,
+}
+
+/// The `[udp]` section of a gateway's configuration.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UdpOptions {
+    /// A flow ends once its client has sent nothing for this long.
+    pub idle_timeout_ms: u64,
+    /// The flows of the whole gateway, ended ones included.
+    pub max_flows: usize,
+    /// The unconfirmed flows of one service and port. A further one evicts the oldest.
+    pub max_unconfirmed_flows: usize,
+    /// New flows of one service and port. A burst may take ten seconds' worth.
+    pub new_flows_per_s: u32,
+    /// The same for one IPv4 address or IPv6 /48. A flow stops counting once it is confirmed.
+    pub new_flows_per_source_per_s: u32,
+    /// What an unconfirmed flow may receive beyond three times the bytes that it has sent.
+    pub unconfirmed_reply_bytes: u32,
+}
+
+/// Why a datagram was not passed on.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, strum::EnumCount, strum::EnumIter, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum DropReason {
+    Oversized,
+    /// No reply could reach the source address.
+    InvalidSource,
+    NoService,
+    /// The flow belongs to an earlier owner of the address.
+    FormerOwner,
+    Draining,
+    SourceRate,
+    ServiceRate,
+    FlowLimit,
+    /// A newer datagram displaced it while the service was behind, or its flow ended meanwhile.
+    QueueOverflow,
+    /// A reply exceeded what an unconfirmed flow may receive.
+    ReplyLimit,
+    SendFailed,
+}
+
+/// What the [`FlowTable`]s of all workers share.
+pub struct FlowResources {
+    options: UdpOptions,
+    directory: Arc<Directory>,
+    admission: Arc<Admission>,
+    flows: Counter,
+    /// Backs the datagrams that wait for their tunnel.
+    queue_pool: Pool,
+    /// The number of services that have flows, by public port and IP.
+    owner_counts: Mutex<BTreeMap<(u16, IpAddr), usize>>,
+}
+
+impl FlowResources {
+    pub fn new(
+        options: UdpOptions,
+        directory: Arc<Directory>,
+        admission: Arc<Admission>,
+        max_queued_bytes: usize,
+    ) -> Arc<Self> {
+        let (flows, owner_counts, queue_pool) =
+            (Counter::default(), Mutex::default(), Pool::new(max_queued_bytes));
+        Arc::new(Self { options, directory, admission, flows, queue_pool, owner_counts })
+    }
+
+    /// Returns the number of flows, ended ones included.
+    pub fn count_flows(&self) -> usize {
+        self.flows.get_count()
+    }
+
+    /// Returns whether the socket at `address` receives for any flow. It must then stay open even
+    /// without a listen URL, because a closed socket would make those clients seem silent.
+    pub fn has_flows(&self, address: SocketAddr) -> bool {
+        let (counts, key) = (self.owner_counts.lock(), (address.port(), address.ip()));
+        counts.range(key..).next().is_some_and(|(&(port, ip), _)| {
+            let public_address = SocketAddr::new(ip, port);
+            (port, ip) == key || to_wildcard(public_address) == address
+        })
+    }
+
+    fn get_idle_timeout(&self) -> Duration {
+        Duration::from_millis(self.options.idle_timeout_ms)
+    }
+}
+
+impl Default for UdpOptions {
+    fn default() -> Self {
+        Self {
+            idle_timeout_ms: 60_000,
+            max_flows: 200_000,
+            max_unconfirmed_flows: 16_384,
+            new_flows_per_s: 2000,
+            new_flows_per_source_per_s: 200,
+            unconfirmed_reply_bytes: 16 << 10,
+        }
+    }
+}
+
+/// Returns the worker that has every socket and flow of `port`. So a flow stays with its worker when
+/// a wildcard socket replaces a specific one, or another service takes the port.
+pub fn select_worker(port: u16, worker_count: usize) -> usize {
+    // Fibonacci hashing also spreads ports whose distance is a multiple of `worker_count`.
+    (usize::from(port.wrapping_mul(40_503)) * worker_count) >> u16::BITS
+}

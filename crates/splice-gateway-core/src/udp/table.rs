@@ -1,0 +1,361 @@
+//! One worker's flows, and the path of their datagrams.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    mem,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use slotmap::{SecondaryMap, SlotMap};
+use splice_api::Scheme;
+use splice_proto::{
+    frame::{AbortReason, MAX_PAYLOAD_BYTES},
+    id::ServiceId,
+    tunnel::{Event, Offsets},
+};
+use strum::{EnumCount, IntoEnumIterator};
+
+use super::{
+    DropReason, FlowPath, FlowResources,
+    admission::{FlowAdmission, Grant},
+    flow::{Flow, FlowKey, ReturnPath, Session},
+};
+use crate::{ClientEvent, ClientKey, CloseReason, Destination, MapUpdate, WorkerCore};
+
+/// Other workers free log space without waking this one.
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const TIMER_GRANULARITY: Duration = Duration::from_millis(50);
+/// What one blocked flow may log before the next has its turn.
+const RETRY_DATAGRAM_COUNT: usize = 16;
+
+/// The flows of one worker. `L` is the drivers' name for a client leg.
+///
+/// In each turn the driver passes on the core's events and the sockets' datagrams, and then calls
+/// [`Self::advance_flows`] before [`WorkerCore::end_turn`].
+pub struct FlowTable<L> {
+    pub(super) resources: Arc<FlowResources>,
+    pub(super) flows: SlotMap<FlowKey, Flow>,
+    /// Clients choose the keys, so the hash is keyed.
+    keys_by_path: HashMap<FlowPath, FlowKey>,
+    pub(super) keys_by_client: SecondaryMap<ClientKey, FlowKey>,
+    /// The number of flows of each public address and service.
+    flow_counts: BTreeMap<(SocketAddr, ServiceId), usize>,
+    admission: FlowAdmission,
+    idle_timers: BTreeSet<(Instant, FlowKey)>,
+    /// The clients that have a stream and a queue, served round-robin.
+    blocked_clients: VecDeque<ClientKey>,
+    retry_time: Option<Instant>,
+    /// The clients whose stream the instance has ended.
+    closing_clients: Vec<(ClientKey, CloseReason)>,
+    drop_counts: [u64; DropReason::COUNT],
+    create_leg: fn(ClientKey) -> L,
+}
+
+impl<L: Copy> FlowTable<L> {
+    pub fn new(resources: Arc<FlowResources>, create_leg: fn(ClientKey) -> L) -> Self {
+        Self {
+            admission: FlowAdmission::new(resources.clone()),
+            resources,
+            flows: SlotMap::with_key(),
+            keys_by_path: HashMap::new(),
+            keys_by_client: SecondaryMap::new(),
+            flow_counts: BTreeMap::new(),
+            idle_timers: BTreeSet::new(),
+            blocked_clients: VecDeque::new(),
+            retry_time: None,
+            closing_clients: Vec::new(),
+            drop_counts: [0; DropReason::COUNT],
+            create_leg,
+        }
+    }
+
+    /// Logs, queues or drops a datagram from a client.
+    #[inline]
+    pub fn handle_datagram(&mut self, path: FlowPath, data: &[u8], core: &mut WorkerCore<L>) {
+        let known_key = self.keys_by_path.get(&path).copied();
+        let is_open = known_key.is_some_and(|key| {
+            let flow = &mut self.flows[key];
+            flow.input_time = core.now();
+            flow.session.is_some()
+        });
+        let result = match known_key {
+            _ if data.len() > MAX_PAYLOAD_BYTES => Err(DropReason::Oversized),
+            Some(key) if is_open => Ok(key),
+            _ => self.open_flow(path, known_key, core),
+        };
+        match result {
+            Ok(key) => self.relay_datagram(key, data, core),
+            Err(reason) => self.record_drops(reason, 1),
+        }
+    }
+
+    /// Returns the reply that the driver must send, if `event` is one.
+    #[inline]
+    pub fn handle_tunnel_event<'a>(
+        &mut self,
+        client: ClientKey,
+        event: &Event<'a>,
+    ) -> Option<(FlowPath, &'a [u8])> {
+        match *event {
+            Event::Datagram { data, .. } => {
+                let flow = &mut self.flows[*self.keys_by_client.get(client)?];
+                if flow.return_path.admit_reply(data.len()) {
+                    flow.session.as_mut()?.byte_counts[1] += data.len() as u64;
+                    return Some((flow.path, data));
+                }
+                self.record_drops(DropReason::ReplyLimit, 1);
+            }
+            Event::Finished { .. } => self.closing_clients.push((client, CloseReason::Finished)),
+            Event::Aborted { reason, .. } => self.closing_clients.push((client, reason.into())),
+            _ => {}
+        }
+        None
+    }
+
+    pub fn handle_client_event(
+        &mut self,
+        client: ClientKey,
+        event: ClientEvent,
+        core: &mut WorkerCore<L>,
+    ) {
+        let Some(&key) = self.keys_by_client.get(client) else { return };
+        match event {
+            ClientEvent::Opened(stream) => {
+                self.flows[key].session.iter_mut().for_each(|it| it.stream = Some(stream));
+                self.flush_queue(key, usize::MAX, core);
+            }
+            ClientEvent::Failed(reason) => self.end_session(key, reason, core),
+            ClientEvent::TunnelLost(reason) => self.end_session(key, reason.into(), core),
+            ClientEvent::LingerCheckDue | ClientEvent::Draining => {}
+        }
+    }
+
+    /// Ends the flows whose service has lost their public address. Call it after the core has
+    /// applied `update`, and before confirming that.
+    pub fn handle_map_update(&mut self, update: &MapUpdate, core: &mut WorkerCore<L>) {
+        let is_lost = |&(address, service_id): &(SocketAddr, ServiceId)| {
+            let mut destination = Destination::from_address(Scheme::Udp, address);
+            let found = self.resources.directory.route_destination(&mut destination);
+            !found.is_ok_and(|found| found.service.id == service_id)
+        };
+        let owners = self.flow_counts.keys().take_while(|_| update.has_url_changes);
+        let lost_owners: BTreeSet<_> = owners.copied().filter(is_lost).collect();
+        if lost_owners.is_empty() {
+            return;
+        }
+        let flows = self.keys_by_client.values().map(|&key| (key, &self.flows[key]));
+        let flows =
+            flows.filter(|(_, it)| lost_owners.contains(&(it.path.public_address, it.service_id)));
+        for (key, service_id) in Vec::from_iter(flows.map(|(key, it)| (key, it.service_id))) {
+            let reason = match self.resources.directory.get_service(service_id) {
+                Some(_) => AbortReason::WrongService,
+                None => AbortReason::ServiceDeleted,
+            };
+            self.end_session(key, reason.into(), core);
+        }
+    }
+
+    /// Closes the flows that have ended or are idle, and retries those that wait for log space.
+    pub fn advance_flows(&mut self, core: &mut WorkerCore<L>) {
+        self.close_ended_streams(core);
+        let now = core.now();
+        while let Some(&(deadline, key)) = self.idle_timers.first()
+            && deadline <= now
+        {
+            self.idle_timers.pop_first();
+            let flow = &mut self.flows[key];
+            flow.timer_deadline = flow.input_time + self.resources.get_idle_timeout();
+            if flow.timer_deadline <= now {
+                self.remove_flow(key, CloseReason::IdleTimeout, core);
+            } else {
+                self.idle_timers.insert((flow.timer_deadline, key));
+            }
+        }
+        if self.retry_time.is_none_or(|time| time <= now) {
+            while self.retry_blocked_flows(core) {}
+            self.retry_time = (!self.blocked_clients.is_empty()).then(|| now + RETRY_INTERVAL);
+        }
+    }
+
+    /// Returns when [`Self::advance_flows`] is due.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let timer = self.idle_timers.first().map(|(time, _)| (now + TIMER_GRANULARITY).max(*time));
+        let retry = (!self.blocked_clients.is_empty()).then(|| self.retry_time.unwrap_or(now));
+        let close = (!self.closing_clients.is_empty()).then_some(now);
+        [timer, retry, close].into_iter().flatten().min()
+    }
+
+    #[inline]
+    pub fn record_drops(&mut self, reason: DropReason, count: u64) {
+        self.drop_counts[reason as usize] += count;
+    }
+
+    /// Returns the datagrams that were dropped since the last call, for every reason.
+    pub fn take_drop_counts(&mut self) -> impl Iterator<Item = (DropReason, u64)> + use<L> {
+        DropReason::iter().zip(mem::take(&mut self.drop_counts))
+    }
+
+    /// Closes the clients whose stream the instance has ended. An export cannot carry those.
+    pub fn close_ended_streams(&mut self, core: &mut WorkerCore<L>) {
+        for (client, reason) in mem::take(&mut self.closing_clients) {
+            if let Some(&key) = self.keys_by_client.get(client) {
+                self.end_session(key, reason, core);
+            }
+        }
+    }
+
+    fn open_flow(
+        &mut self,
+        path: FlowPath,
+        ended_key: Option<FlowKey>,
+        core: &mut WorkerCore<L>,
+    ) -> Result<FlowKey, DropReason> {
+        let (now, ended_flow) = (core.now(), ended_key.map(|key| &self.flows[key]));
+        let Grant { service, destination, evicted_key } =
+            self.admission.admit_flow(path, ended_flow, now)?;
+        let key = ended_key.unwrap_or_else(|| {
+            let reply_allowance = self.resources.options.unconfirmed_reply_bytes;
+            let return_path = ReturnPath::Unconfirmed { reply_allowance, has_reply: false };
+            self.insert_flow(path, service.id, return_path, [now; 2])
+        });
+        if let Some(key) = evicted_key {
+            self.remove_flow(key, CloseReason::FlowEvicted, core);
+        }
+        let client = core.add_client(Scheme::Udp, path.client_address, None, self.create_leg);
+        let lease = service.create_lease(core.worker_index());
+        self.flows[key].session = Some(Session::new(client, None, lease));
+        self.keys_by_client.insert(client, key);
+        let info = destination.describe_connection(path.client_address).into();
+        core.open_client(client, &service, info, destination.create_stamp(service.id));
+        Ok(key)
+    }
+
+    /// Adds a flow that has no session yet.
+    pub(super) fn insert_flow(
+        &mut self,
+        path: FlowPath,
+        service_id: ServiceId,
+        return_path: ReturnPath,
+        [start_time, input_time]: [Instant; 2],
+    ) -> FlowKey {
+        let timer_deadline = input_time + self.resources.get_idle_timeout();
+        let key = self.flows.insert(Flow {
+            path,
+            service_id,
+            start_time,
+            input_time,
+            timer_deadline,
+            return_path,
+            session: None,
+            _permit: self.resources.flows.acquire_permit(),
+        });
+        self.keys_by_path.insert(path, key);
+        self.idle_timers.insert((timer_deadline, key));
+        self.admission.add_flow(key, &self.flows[key]);
+        let address = path.public_address;
+        *self.flow_counts.entry((address, service_id)).or_insert_with(|| {
+            let mut owner_counts = self.resources.owner_counts.lock();
+            *owner_counts.entry((address.port(), address.ip())).or_default() += 1;
+            0
+        }) += 1;
+        key
+    }
+
+    fn remove_flow(&mut self, key: FlowKey, reason: CloseReason, core: &mut WorkerCore<L>) {
+        self.end_session(key, reason, core);
+        let Some(flow) = self.flows.remove(key) else { return };
+        self.keys_by_path.remove(&flow.path);
+        self.idle_timers.remove(&(flow.timer_deadline, key));
+        self.admission.remove_flow(key, &flow);
+        let address = flow.path.public_address;
+        if decrement_count(&mut self.flow_counts, (address, flow.service_id)) {
+            let mut owner_counts = self.resources.owner_counts.lock();
+            decrement_count(&mut owner_counts, (address.port(), address.ip()));
+        }
+    }
+
+    fn end_session(&mut self, key: FlowKey, reason: CloseReason, core: &mut WorkerCore<L>) {
+        let Some(session) = self.flows[key].session.take() else { return };
+        self.keys_by_client.remove(session.client);
+        let queued_count = session.queue.as_ref().map_or(0, |queue| queue.datagrams.len());
+        self.record_drops(DropReason::QueueOverflow, queued_count as u64);
+        if let Some(stream) = session.stream.filter(|_| reason == CloseReason::Finished)
+            && let Some(tunnel) = core.get_tunnel(stream.tunnel)
+        {
+            tunnel.close_connection(stream.id, 0, &[]);
+        }
+        let [sent, received] = session.byte_counts;
+        core.close_flow(session.client, reason, Offsets { sent, received });
+    }
+
+    #[inline]
+    fn relay_datagram(&mut self, key: FlowKey, data: &[u8], core: &mut WorkerCore<L>) {
+        let flow = &mut self.flows[key];
+        if flow.return_path.record_input(data.len()) {
+            self.admission.confirm_flow(key, flow);
+        }
+        let Some(session) = &mut flow.session else { return };
+        session.byte_counts[0] += data.len() as u64;
+        if let Some(stream) = session.stream
+            && let Some(tunnel) = core.get_tunnel(stream.tunnel)
+        {
+            session.flush_queue(stream.id, tunnel, usize::MAX);
+            if session.queue.is_none() && tunnel.send_datagram(stream.id, data) {
+                return;
+            }
+        }
+        let pool = &self.resources.queue_pool;
+        let is_confirmed = flow.return_path == ReturnPath::Confirmed;
+        let reserved_bytes = if is_confirmed { 0 } else { pool.limit() / 2 };
+        let dropped_count = session.queue_datagram(data, pool, reserved_bytes);
+        self.record_drops(DropReason::QueueOverflow, dropped_count);
+        self.schedule_retry(key);
+    }
+
+    /// Runs one round, and returns whether any datagram was logged.
+    fn retry_blocked_flows(&mut self, core: &mut WorkerCore<L>) -> bool {
+        let mut served_clients = Vec::new();
+        for client in mem::take(&mut self.blocked_clients) {
+            let Some(&key) = self.keys_by_client.get(client) else { continue };
+            self.flows[key].session.iter_mut().for_each(|session| session.is_blocked = false);
+            if self.flush_queue(key, RETRY_DATAGRAM_COUNT, core) > 0 {
+                served_clients.push(self.blocked_clients.pop_back_if(|last| *last == client));
+            }
+        }
+        // The flows that got nothing come first in the next round.
+        self.blocked_clients.extend(served_clients.iter().flatten());
+        !served_clients.is_empty()
+    }
+
+    fn flush_queue(&mut self, key: FlowKey, max_count: usize, core: &mut WorkerCore<L>) -> usize {
+        let logged_count = self.flows[key].session.as_mut().and_then(|session| {
+            let stream = session.stream?;
+            Some(session.flush_queue(stream.id, core.get_tunnel(stream.tunnel)?, max_count))
+        });
+        self.schedule_retry(key);
+        logged_count.unwrap_or(0)
+    }
+
+    pub(super) fn schedule_retry(&mut self, key: FlowKey) {
+        if let Some(session @ Session { stream: Some(_), queue: Some(_), .. }) =
+            &mut self.flows[key].session
+            && !mem::replace(&mut session.is_blocked, true)
+        {
+            self.blocked_clients.push_back(session.client);
+        }
+    }
+
+    /// Forgets every flow without telling its service, because a successor has them all.
+    pub fn release_flows(&mut self) {
+        *self = Self::new(self.resources.clone(), self.create_leg);
+    }
+}
+
+/// Returns whether the count has reached 0, which removes it.
+fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> bool {
+    let Some(count) = counts.get_mut(&key) else { return false };
+    *count -= 1;
+    *count == 0 && counts.remove(&key).is_some()
+}

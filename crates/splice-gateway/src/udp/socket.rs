@@ -1,0 +1,50 @@
+//! The public sockets of `udp://` listeners. The control thread binds them.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use socket2::Socket;
+use splice_gateway_core::{
+    Counter, Permit,
+    udp::{FlowResources, select_worker},
+};
+use splice_io::udp::DatagramSocket;
+
+use crate::{mailbox::Mailboxes, quic::create_public_socket, worker::Message};
+
+/// A bound socket. It closes when the control thread drops it.
+pub(crate) struct Listener {
+    pub(crate) address: SocketAddr,
+    pub(crate) socket: DatagramSocket,
+    _permit: Permit,
+}
+
+/// What the control thread needs to bind them.
+#[derive(Clone)]
+pub(crate) struct UdpResources {
+    pub(crate) flows: Arc<FlowResources>,
+    pub(crate) mailboxes: Arc<Mailboxes<Message>>,
+    pub(crate) descriptors: Counter,
+    pub(crate) is_port_shared: bool,
+}
+
+impl UdpResources {
+    /// Serves `address` for as long as the result exists. It binds the address unless a
+    /// predecessor's socket is `inherited`.
+    pub(crate) fn bind_listener(
+        &self,
+        address: SocketAddr,
+        inherited: Option<Socket>,
+    ) -> io::Result<Arc<Listener>> {
+        let bind_socket = || {
+            let socket = create_public_socket(address)?;
+            socket.set_reuse_port(self.is_port_shared)?;
+            socket.bind(&address.into()).map(|()| socket)
+        };
+        let socket = DatagramSocket::new(inherited.map_or_else(bind_socket, Ok)?, address)?;
+        let listener =
+            Arc::new(Listener { address, socket, _permit: self.descriptors.acquire_permit() });
+        let worker_index = select_worker(address.port(), self.mailboxes.get_worker_count());
+        self.mailboxes.send(worker_index, Message::UdpListener(Arc::downgrade(&listener)));
+        Ok(listener)
+    }
+}

@@ -1,0 +1,49 @@
+"""`udp://` beside the nodes and instances of release 0.4.0, which lacks it."""
+
+from pathlib import Path
+
+import pytest
+
+from cluster import PREVIOUS_BINARY, SPLICE_BINARY, run_dev_cluster, wait_until
+from node_maintenance import restart_node
+from udp_clients import Player
+
+pytestmark = pytest.mark.upgrade
+
+
+def test_url_is_refused_until_every_node_is_upgraded(tmp_path: Path) -> None:
+    options = "--gateways=1", "--hosts=2", "--set=gateway.timeouts.connect_ms=2000"
+    with run_dev_cluster(tmp_path / "cluster", *options, binary=PREVIOUS_BINARY) as cluster:
+        program = tmp_path / "splice"
+        program.symlink_to(PREVIOUS_BINARY)
+        port = cluster.create_service("game", "tcp", command=[str(program), "example", "ledger"])
+        update = "service", "update", "game", f"--listen=udp://0.0.0.0:{port['tcp']}"
+
+        def read_refusal() -> str:
+            result = cluster.run_command(*update, check=False)
+            return result.stderr if result.returncode else ""
+
+        assert "udp://" in read_refusal()
+        for nodes, next_role in [
+            (cluster.control_nodes, "gateway gateway-1"),
+            (cluster.gateways, "host host-1"),
+            (cluster.agents, None),
+        ]:
+            for node in nodes:
+                node.command[0] = SPLICE_BINARY
+                restart_node(cluster, node)
+            if next_role:
+                wait_until(lambda: next_role in read_refusal(), next_role)  # noqa: B023
+        wait_until(lambda: not read_refusal(), "the update")
+
+        # The holder still runs the old release, which never gets a frame that it cannot read.
+        gateway, holder = cluster.gateways[0], cluster.get_holder("game")
+        with Player(gateway.public_ip, port["tcp"]) as player:
+            assert not player.probe()
+            metric = 'closes_total{reason="outdated_instance"}'
+            wait_until(lambda: gateway.read_gateway_metric(metric), "the close of the flow")
+            assert cluster.get_holder("game") == holder
+            program.unlink()
+            program.symlink_to(SPLICE_BINARY)
+            cluster.run_command("move", "game")
+            player.exchange()
