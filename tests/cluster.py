@@ -139,9 +139,9 @@ class Cluster:
         environment = {"SPLICE_CONFIG": self.operator_config}
         return run_splice(*arguments, check=check, environment=environment)
 
-    def run_json(self, *arguments: str) -> Any:
+    def run_json(self, *arguments: str, check: bool = True) -> Any:
         """Run an operator command with `--json` and return the parsed document."""
-        return json.loads(self.run_command(*arguments, "--json").stdout)
+        return json.loads(self.run_command(*arguments, "--json", check=check).stdout)
 
     def repeat_during_command(self, action: Callable[[], None], *arguments: str) -> None:
         """Repeat `action` while an operator command runs, and once more after it."""

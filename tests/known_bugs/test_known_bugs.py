@@ -31,7 +31,7 @@ def run_script(script: Path, arguments: list[str], symptom: str, base_port: int)
         "SPLICE_BINARY": SPLICE_BINARY,
         "SPLICE_BASE_PORT": str(base_port),
         "SPLICE_NODE_SDK": str(REPOSITORY_ROOT / "sdk/typescript/dist/src/index.js"),
-        "PYTHONPATH": f"{script.parent}:{REPOSITORY_ROOT / 'sdk/python/src'}",
+        "PYTHONPATH": f"{DIRECTORY.parent}:{REPOSITORY_ROOT / 'sdk/python/src'}",
     }
     result = subprocess.run(
         [*TIMEOUT_COMMAND, sys.executable, script, *arguments],

@@ -1,11 +1,11 @@
 """A client that sends steady small messages must also get credit for one of 8,000 bytes, without DATA_BLOCKED."""
 
 from gateway_support import QuicClient, create_python_service, start_cluster
-from harness import BASE_PORT, report_result
+from support import BASE_PORT, report_result
 
 
 def has_credit(message):
-    client = QuicClient(cluster.nodes["gateway-1"]["public_ip"], BASE_PORT)
+    client = QuicClient(cluster.gateways[0].public_ip, BASE_PORT)
     stream, quic = client.open_stream(b"x"), client.quic
     for _ in range(200):
         quic.send_stream_data(stream, message)

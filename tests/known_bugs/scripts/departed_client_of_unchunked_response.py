@@ -3,7 +3,9 @@
 import socket
 
 from gateway_support import start_cluster
-from harness import BASE_PORT, BINARY, report_result, wait_until
+from support import BASE_PORT, poll_until, report_result
+
+from cluster import SPLICE_BINARY
 
 SERVER_SOURCE = """
 require("http").createServer((request, response) => {
@@ -13,9 +15,9 @@ require("http").createServer((request, response) => {
 """
 
 with start_cluster() as cluster:
-    marker = cluster.root / "closed"
+    marker = cluster.directory / "closed"
     command = [
-        BINARY,
+        SPLICE_BINARY,
         "sidecar",
         "--forward=127.0.0.1:0",
         "--",
@@ -27,9 +29,9 @@ with start_cluster() as cluster:
     cluster.run_command(
         "service", "create", "log", f"--listen=ws://0.0.0.0:{BASE_PORT}", "--", *command
     )
-    address = cluster.nodes["gateway-1"]["public_ip"], BASE_PORT
+    address = cluster.gateways[0].public_ip, BASE_PORT
     with socket.create_connection(address, 30) as client, client.makefile("rb") as reader:
         client.sendall(b"GET / HTTP/1.0\r\n\r\n")
         assert b"line\n" in reader
-    is_reported = bool(wait_until(marker.exists, 10))
+    is_reported = bool(poll_until(marker.exists, 10))
 report_result(is_reported, f"expected the close within 10 s; observed {is_reported=}")

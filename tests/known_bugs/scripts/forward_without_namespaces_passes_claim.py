@@ -3,7 +3,9 @@
 import socket
 
 from gateway_support import start_cluster
-from harness import BASE_PORT, BINARY, report_result
+from support import BASE_PORT, report_result
+
+from cluster import SPLICE_BINARY
 
 CLAIMED_IP, CLIENT_IP = "192.0.2.99", "127.0.0.2"
 # Like Rack, it believes the header of a proxy, and otherwise takes the peer's address.
@@ -16,10 +18,18 @@ require("http").createServer(({{ headers, socket }}, response) => {{
 
 
 def get_reported_ip(port, *options):
-    command = [BINARY, "sidecar", "--forward=127.0.0.1:0", "--", "node", "--eval", SERVER_SOURCE]
+    command = [
+        SPLICE_BINARY,
+        "sidecar",
+        "--forward=127.0.0.1:0",
+        "--",
+        "node",
+        "--eval",
+        SERVER_SOURCE,
+    ]
     listen = f"--listen=tcp://0.0.0.0:{port}"
     cluster.run_command("service", "create", f"web-{port}", listen, *options, "--", *command)
-    address = cluster.nodes["gateway-1"]["public_ip"], port
+    address = cluster.gateways[0].public_ip, port
     with socket.create_connection(address, 30, (CLIENT_IP, 0)) as client:
         client.sendall(f"GET / HTTP/1.0\r\nX-Forwarded-For: {CLAIMED_IP}\r\n\r\n".encode())
         return client.makefile().read().split()[-1]

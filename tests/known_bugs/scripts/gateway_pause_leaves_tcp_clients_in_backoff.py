@@ -9,7 +9,7 @@ import socket
 import sys
 import time
 
-from harness import BASE_PORT, Cluster, report_result
+from support import BASE_PORT, LedgerClient, report_result, run_dev_cluster
 
 CLIENT_COUNT = 100
 WARMUP_ROUND_COUNT = 100
@@ -26,7 +26,9 @@ class BusyClient:
     """Sends lines of mixed lengths, and counts the ledger's replies."""
 
     def __init__(self, cluster):
-        ledger_client = cluster.connect_client(BASE_PORT)
+        ledger_client = LedgerClient(
+            socket.create_connection((cluster.gateways[0].public_ip, BASE_PORT), 5)
+        )
         assert ledger_client.verify_request(), ledger_client.error
         ledger_client.reader.close()
         self.socket, self.holder_pid = ledger_client.connection, ledger_client.pid
@@ -88,7 +90,7 @@ def run_pause(cluster, is_gateway_paused):
         assert max(measure_recovery_times(clients)) < RECOVERY_LIMIT_S, (
             "a client was late before the pause"
         )
-    pid = cluster.nodes["gateway-1"]["pid"] if is_gateway_paused else clients[0].holder_pid
+    pid = cluster.gateways[0].pid if is_gateway_paused else clients[0].holder_pid
     os.kill(pid, signal.SIGSTOP)
     try:
         start_time = time.monotonic()
@@ -113,10 +115,10 @@ def run_pause(cluster, is_gateway_paused):
     )
 
 
-with Cluster(
+with run_dev_cluster(
     "--control-nodes", "1", "--gateways", "1", "--hosts", "1", "--set", "gateway.worker_count=2"
 ) as cluster:
-    cluster.create_ledger("ledger", BASE_PORT)
+    cluster.create_ledger("ledger", f"tcp://0.0.0.0:{BASE_PORT}")
     late_count, summary = run_pause(cluster, is_gateway_paused=False)
     print(f"control case, a paused holder: {summary}")
     assert late_count == 0, "control case: a client was late after the holder's pause"

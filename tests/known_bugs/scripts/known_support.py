@@ -1,24 +1,18 @@
-"""Faults, clients and result reporting that several reproducers share."""
+"""Faults, clients and result reporting for the scripts that run in a lab."""
 
-import collections
 import concurrent.futures
 import contextlib
 import multiprocessing
-import os
+import socket
 import subprocess
 import sys
 import time
 from dataclasses import dataclass
 
-from aioquic.quic.events import StreamDataReceived
-from harness import LedgerClient
-from quic_sender import QuicSender
-from support import LEDGER_COMMAND, SPLICE_BINARY, wait_until
+from support import BASE_PORT, LedgerClient, poll_until
 
-PORT = int(os.environ.get("SPLICE_BASE_PORT", "23100"))
-LISTEN_OPTION = f"--listen=tcp://0.0.0.0:{PORT}"
-# A program that needs 1 s to start, as a Python or Node.js service with dependencies does.
-SLOW_LEDGER_COMMAND = ["sh", "-c", 'sleep 1; exec "$@"', "sh", *LEDGER_COMMAND]
+from cluster import LEDGER_COMMAND
+from sidecar_commands import wrap_in_sidecar
 
 
 @dataclass
@@ -55,25 +49,24 @@ def run_cases(run_case, control_cases, trigger_cases, expected):
     sys.exit(0 if all(outcome.is_correct for outcome in outcomes.values()) else 1)
 
 
-def build_python_command(cluster, source, *arguments, sidecar_options=()):
+def build_python_command(cluster, source, *arguments):
     path = cluster.directory / "service.py"
     path.write_text(source)
-    return [
-        SPLICE_BINARY,
-        "sidecar",
-        *sidecar_options,
-        "--",
-        sys.executable,
-        str(path),
-        *map(str, arguments),
-    ]
+    return wrap_in_sidecar([sys.executable, str(path), *map(str, arguments)])
+
+
+def create_ledger(cluster, *options, command=LEDGER_COMMAND):
+    """Return the service, as `service get` shows it."""
+    listen = f"--listen=tcp://0.0.0.0:{BASE_PORT}"
+    cluster.run_command("service", "create", "ledger", listen, *options, "--", *command)
+    return cluster.run_json("service", "get", "ledger")
 
 
 @contextlib.contextmanager
 def block_peer(cluster, name, peer_name):
     """Drop the packets between two lab nodes, independently of `lab partition` and `lab heal`."""
-    nft = ["ip", "netns", "exec", cluster.nodes[name]["namespace"], "nft"]
-    ip = cluster.nodes[peer_name]["ip"]
+    nft = ["ip", "netns", "exec", cluster.get_node(name).namespace, "nft"]
+    ip = cluster.get_node(peer_name).ip
     rules = f"""table ip blocked {{
         chain input {{ type filter hook input priority 0; ip saddr {ip} drop; }}
         chain output {{ type filter hook output priority 0; ip daddr {ip} drop; }}
@@ -85,31 +78,24 @@ def block_peer(cluster, name, peer_name):
         subprocess.run([*nft, "delete", "table", "ip", "blocked"], check=True)
 
 
-def get_service(cluster, name="ledger"):
-    return cluster.run_command("service", "get", name)
+def connect_client(cluster, timeout_s):
+    address = cluster.gateways[0].public_ip, BASE_PORT
+    return LedgerClient(socket.create_connection(address, timeout_s))
 
 
-def wait_for_replica(cluster, name="ledger"):
-    def find_replica():
-        return next(
-            (
-                it
-                for it in get_service(cluster, name).get("replicas", [])
-                if it["state"] == "in_sync"
-            ),
-            None,
-        )
-
-    replica = wait_until(find_replica, 30)
-    assert replica, f"{name} has no replica in sync after 30 s"
-    return replica
-
-
-def connect_ledger(cluster, gateway_name="gateway-1", port=PORT, request_count=20):
-    client = LedgerClient(cluster.connect_client(gateway_name, port, 10))
-    for _ in range(request_count):
+def connect_ledger(cluster):
+    client = connect_client(cluster, 10)
+    for _ in range(20):
         assert client.verify_request(), client.error
     return client
+
+
+def query_total(cluster):
+    """Return the ledger's total from a new connection, or None after an error."""
+    with contextlib.suppress(OSError):
+        client = connect_client(cluster, 2)
+        return client.verify_request() and client.total
+    return None
 
 
 def check_connection(client, timeout_s):
@@ -120,36 +106,12 @@ def check_connection(client, timeout_s):
     return Outcome(is_answered, f"{event} after {time.monotonic() - started:.1f} s")
 
 
-def check_connection_and_state(cluster, client, timeout_s=30, gateway_name="gateway-1"):
+def check_connection_and_state(cluster, client, timeout_s=30):
     confirmed_total = client.total
     outcome = check_connection(client, timeout_s)
-    reply = wait_until(lambda: cluster.query_ledger(gateway_name, PORT), 12)
-    if not reply:
+    total = poll_until(lambda: query_total(cluster), 12)
+    if not total:
         return Outcome(False, f"{outcome.description}, and new clients get no reply")
-    is_state_kept = int(reply[2]) > confirmed_total
-    state = (
-        "state kept" if is_state_kept else f"state lost (total {confirmed_total}, then {reply[2]})"
-    )
+    is_state_kept = total > confirmed_total
+    state = "state kept" if is_state_kept else f"state lost (total {confirmed_total}, then {total})"
     return Outcome(outcome.is_correct and is_state_kept, f"{outcome.description}, {state}")
-
-
-class QuicClient(QuicSender):
-    """Also records the data of each stream, and the number of streams that the service has finished."""
-
-    def __init__(self, *arguments, **options):
-        self.received = collections.defaultdict(bytes)
-        self.finished_stream_count = 0
-        super().__init__(*arguments, **options)
-
-    def next_event(self):
-        event = super().next_event()
-        if isinstance(event, StreamDataReceived):
-            self.received[event.stream_id] += event.data
-            self.finished_stream_count += event.end_stream
-        return event
-
-    def exchange_until(self, predicate, timeout_s):
-        deadline = time.monotonic() + timeout_s
-        while not predicate() and not self.termination and time.monotonic() < deadline:
-            self.exchange_packets(0.002)
-        return predicate()

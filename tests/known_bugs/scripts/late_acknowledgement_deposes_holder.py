@@ -6,7 +6,7 @@ segment would delay it. In the control case the holder answers at once.
 
 import time
 
-from known_support import LISTEN_OPTION, Outcome, connect_ledger, run_cases
+from known_support import Outcome, connect_ledger, create_ledger, run_cases
 from support import run_lab
 
 DELAY_S = 2
@@ -14,17 +14,15 @@ DELAY_S = 2
 
 def run_case(name):
     with run_lab() as cluster:
-        service = cluster.create_service("ledger", LISTEN_OPTION, "--replicas=1")
+        service = create_ledger(cluster, "--replicas=1")
         holder_host, replica_host = service["holder"]["host"], service["replicas"][0]["host"]
         assert connect_ledger(cluster).verify_request()
         if name == "late":
-            cluster.run_lab_command("partition", f"--from={holder_host}", "--to=control")
+            cluster.add_partition(f"--from={holder_host}", "--to=control")
         peers = f"--to=gateway,{holder_host}"
-        cluster.run_lab_command("partition", f"--from={replica_host}", peers)
+        cluster.add_partition(f"--from={replica_host}", peers)
         time.sleep(DELAY_S)
-        is_deposed = (
-            cluster.run_command("service", "get", "ledger")["holder"]["host"] != holder_host
-        )
+        is_deposed = cluster.get_holder("ledger")["host"] != holder_host
         return Outcome(not is_deposed, f"deposed_count={int(is_deposed)}")
 
 

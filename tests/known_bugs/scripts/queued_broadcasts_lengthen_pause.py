@@ -9,7 +9,9 @@ import socket
 import sys
 import time
 
-from harness import BASE_PORT, BINARY, Cluster, report_result
+from support import BASE_PORT, report_result, run_dev_cluster
+
+from cluster import SPLICE_BINARY, Cluster
 
 CLIENT_COUNT, MESSAGE_COUNT = 500, 8000
 SOURCE = """
@@ -43,14 +45,14 @@ def connect_client(cluster: Cluster) -> socket.socket:
     client = socket.socket()
     client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
     client.settimeout(60)
-    client.connect((cluster.nodes["gateway-1"]["public_ip"], BASE_PORT))
+    client.connect((cluster.gateways[0].public_ip, BASE_PORT))
     return client
 
 
 def measure_pause_ms(pattern: str) -> float:
     setting = "--set=gateway.limits.client_socket_buffer_bytes=16384"
-    with Cluster("--control-nodes=1", "--gateways=1", "--hosts=2", setting) as cluster:
-        command = [BINARY, "sidecar", "--", sys.executable, "-c", SOURCE, pattern]
+    with run_dev_cluster("--control-nodes=1", "--gateways=1", "--hosts=2", setting) as cluster:
+        command = [SPLICE_BINARY, "sidecar", "--", sys.executable, "-c", SOURCE, pattern]
         listen = f"--listen=tcp://0.0.0.0:{BASE_PORT}"
         cluster.run_command("service", "create", "room", listen, "--", *command)
         clients = [connect_client(cluster) for _ in range(CLIENT_COUNT)]
@@ -62,7 +64,7 @@ def measure_pause_ms(pattern: str) -> float:
             time.sleep(0.05)
         for _ in range(MESSAGE_COUNT // 100):
             send_request(driver, b"100")
-        statistics = cluster.get_json("move", "room").get("statistics")
+        statistics = cluster.run_json("move", "room", check=False).get("statistics")
         return statistics["stall_us"] / 1000 if statistics else math.inf
 
 

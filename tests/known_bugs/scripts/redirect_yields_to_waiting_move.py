@@ -2,19 +2,19 @@
 
 import time
 
-from known_support import LISTEN_OPTION, block_peer, check_connection, connect_ledger, run_cases
+from known_support import block_peer, check_connection, connect_ledger, create_ledger, run_cases
 from support import run_lab
 
 
 def run_case(name):
     with run_lab("--pool-size=2") as cluster:
-        source_host = cluster.create_service("ledger", LISTEN_OPTION)["holder"]["host"]
+        source_host = create_ledger(cluster)["holder"]["host"]
         client = connect_ledger(cluster)
-        cluster.run_lab_command("partition", "--from=gateway-1", "--to=control")
+        cluster.add_partition("--from=gateway-1", "--to=control")
         with block_peer(cluster, source_host, "gateway-1"):
-            cluster.run_command("move", "ledger")
+            cluster.run_json("move", "ledger", check=False)
             if name == "a second move waits":
-                cluster.run_command("move", "ledger", timeout_s=120)
+                cluster.run_json("move", "ledger", "--timeout=120", check=False)
             time.sleep(2)
         return check_connection(client, 30)
 

@@ -10,22 +10,20 @@ import signal
 import sys
 import time
 
-from known_support import LISTEN_OPTION, check_connection, connect_ledger, run_cases
+from known_support import check_connection, connect_ledger, create_ledger, run_cases
 from support import run_lab
 
 
 def run_case(name):
     with run_lab() as cluster:
-        service = cluster.create_service("ledger", LISTEN_OPTION, "--replicas=1")
+        service = create_ledger(cluster, "--replicas=1")
         client = connect_ledger(cluster)
         if "control unreachable" in name:
             if "with_quorum" not in sys.argv:
-                cluster.stop_node("control-1")
-                cluster.stop_node("control-2")
+                cluster.get_node("control-1").kill()
+                cluster.get_node("control-2").kill()
             else:
-                cluster.run_lab_command(
-                    "partition", f"--from={service['holder']['host']}", "--to=control"
-                )
+                cluster.add_partition(f"--from={service['holder']['host']}", "--to=control")
         time.sleep(2)
         assert client.verify_request(), client.error
         if "replica killed" in name:

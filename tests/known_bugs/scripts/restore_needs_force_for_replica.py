@@ -6,28 +6,31 @@ The operator runs `--force-new-cluster`, and nothing else.
 import os
 import signal
 
-from harness import BASE_PORT, Cluster, report_result, wait_until
 from operator_support import destroy_control_disks, force_new_cluster
+from support import BASE_PORT, poll_until, report_result, run_dev_cluster
 
-with Cluster("--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
-    cluster.create_ledger("room", BASE_PORT, "--replicas=1")
+from cluster import LEDGER_COMMAND
+
+with run_dev_cluster("--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
+    listen = f"--listen=tcp://0.0.0.0:{BASE_PORT}"
+    cluster.run_command("service", "create", "room", listen, "--replicas=1", "--", *LEDGER_COMMAND)
 
     def get_protected_service():
-        service = cluster.get_json("service", "get", "room")
+        service = cluster.run_json("service", "get", "room", check=False)
         return any(it["state"] == "in_sync" for it in service["replicas"]) and service
 
-    holder = wait_until(get_protected_service, 60)["holder"]
-    cluster.run_command("backup", cluster.root / "backup")
+    holder = poll_until(get_protected_service, 60)["holder"]
+    cluster.run_command("backup", cluster.directory / "backup")
     destroy_control_disks(cluster)
-    cluster.stop_node(holder["host"], signal.SIGKILL)
+    cluster.get_node(holder["host"]).kill()
     os.kill(holder["pid"], signal.SIGKILL)
-    force_new_cluster(cluster, cluster.root / "backup")
+    force_new_cluster(cluster, cluster.directory / "backup")
 
     def get_outcome():
-        status = cluster.get_json("status")
+        status = cluster.run_json("status", check=False)
         if any(it["kind"] == "restore_blocked" for it in status.get("problems", [])):
             return "a wait for --force"
         return status.get("unavailable_service_count") == 0 and "a holder"
 
-    outcome = wait_until(get_outcome, 120)
+    outcome = poll_until(get_outcome, 120)
 report_result(outcome == "a holder", f"expected a holder; observed {outcome}")

@@ -8,29 +8,31 @@ import json
 import os
 import signal
 
-from harness import BASE_PORT, BINARY, Cluster, report_result, wait_until
 from operator_support import destroy_control_disks, force_new_cluster
+from support import BASE_PORT, poll_until, report_result, run_dev_cluster
+
+from cluster import SPLICE_BINARY
 
 
 def apply_after_restore(is_host_lost):
-    with Cluster("--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
-        cluster.run_command("backup", cluster.root / "backup")
+    with run_dev_cluster("--control-nodes=1", "--gateways=1", "--hosts=2") as cluster:
+        cluster.run_command("backup", cluster.directory / "backup")
         service = {
             "name": "room",
             "host": "host-1",
             "listen": [f"tcp://0.0.0.0:{BASE_PORT}"],
-            "command": [BINARY, "example", "ledger"],
+            "command": [SPLICE_BINARY, "example", "ledger"],
         }
-        services_file = cluster.root / "services.json"
+        services_file = cluster.directory / "services.json"
         services_file.write_text(json.dumps({"services": [service]}))
         cluster.run_command("apply", "--wait", "-f", services_file)
-        pid = cluster.get_json("service", "get", "room")["holder"]["pid"]
+        pid = cluster.run_json("service", "get", "room", check=False)["holder"]["pid"]
         destroy_control_disks(cluster)
         if is_host_lost:
-            cluster.stop_node("host-1", signal.SIGKILL)
+            cluster.get_node("host-1").kill()
             os.kill(pid, signal.SIGKILL)
-        force_new_cluster(cluster, cluster.root / "backup")
-        assert wait_until(
+        force_new_cluster(cluster, cluster.directory / "backup")
+        assert poll_until(
             lambda: "adopt the live holders" in cluster.run_command("audit").stdout, 40
         )
         return cluster.run_command("apply", "-f", services_file, check=False).stderr.strip()

@@ -9,10 +9,10 @@ By default the service has a replica. With the argument `unreplicated` it has no
 from pathlib import Path
 
 from known_support import (
-    LISTEN_OPTION,
     build_python_command,
     check_connection_and_state,
     connect_ledger,
+    create_ledger,
     run_cases,
 )
 from support import run_lab
@@ -44,13 +44,11 @@ def run_case(name):
         command = build_python_command(
             cluster, SERVICE_SOURCE, Path.cwd() / "sdk/python/examples", trigger_file
         )
-        cluster.create_service(
-            "ledger", LISTEN_OPTION, f"--replicas={REPLICA_COUNT}", command=command
-        )
+        create_ledger(cluster, f"--replicas={REPLICA_COUNT}", command=command)
         client = connect_ledger(cluster)
         if name == "target is killed":
             trigger_file.touch()
-        cluster.run_command("move", "ledger")
+        cluster.run_json("move", "ledger", check=False)
         assert not trigger_file.exists(), "no target was activated"
         return check_connection_and_state(cluster, client)
 
