@@ -15,7 +15,7 @@ use splice_init::{
 use splice_lab::process::get_binary_path;
 use tempfile::NamedTempFile;
 
-/// The options `--node-binary` and `--service-binary`.
+/// The options that select the programs of a benchmark.
 #[derive(Debug, Default, Clone, clap::Args, Serialize, Deserialize)]
 pub struct Binaries {
     /// Run the control nodes, gateways and agents from this splice binary.
@@ -24,6 +24,12 @@ pub struct Binaries {
     /// Run the test service, and so the SDK, from this splice binary.
     #[arg(long, value_name = "FILE", value_parser = |text: &str| path::absolute(text))]
     service_binary: Option<PathBuf>,
+    /// Run the servers of `runtime = "forward"` without namespaces, so that they cannot move.
+    ///
+    /// That is the baseline for the cost of being movable.
+    #[arg(long)]
+    #[serde(default)]
+    pub without_namespaces: bool,
 }
 
 impl Binaries {
@@ -50,6 +56,13 @@ impl Binaries {
     /// Returns the command `splice bench ARGUMENTS` of a service.
     pub fn build_service_command(&self, arguments: &[&str]) -> Result<Vec<String>> {
         build_command(self.service_binary.as_deref(), arguments)
+    }
+
+    /// Like [`Self::build_service_command`], but under `sidecar --forward`.
+    pub fn build_forwarded_command(&self, arguments: &[&str]) -> Result<Vec<String>> {
+        let binary = select_binary(self.service_binary.as_deref())?;
+        let sidecar = [&binary, "sidecar", "--forward=127.0.0.1:0", "--"].map(String::from);
+        Ok([sidecar.into(), self.build_service_command(arguments)?].concat())
     }
 }
 

@@ -29,6 +29,16 @@ pub enum RoleCommand {
         #[arg(long)]
         index: u16,
     },
+    /// Runs the test service as a server that knows nothing of Splice.
+    #[command(hide = true)]
+    PlainServer {
+        #[arg(long, value_parser = resolve_address)]
+        coordinator: SocketAddr,
+        #[arg(long)]
+        index: u16,
+        #[arg(long)]
+        port: u16,
+    },
     /// Runs one match of `bench matches`.
     #[command(hide = true)]
     MatchService,
@@ -68,6 +78,9 @@ pub fn run_role(command: RoleCommand) -> Result<()> {
         }
         RoleCommand::BaselineBackend { directory, coordinator, index, has_preamble } => {
             baseline::backend::run_backend(&directory, coordinator, index, has_preamble)
+        }
+        RoleCommand::PlainServer { coordinator, index, port } => {
+            crate::service::run_plain_server(coordinator, index, port)
         }
         RoleCommand::MatchService => Ok(splice_sdk::run(EchoService { is_match: true })?),
         RoleCommand::WaveService => Ok(splice_sdk::run(EchoService { is_match: false })?),

@@ -9,13 +9,13 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::aggregate::Aggregate;
 use crate::{
-    plan::RunSpec,
+    plan::{Plan, RunSpec},
     telemetry::{
         FaultScope, read_boot_id, read_monotonic_clock,
         wire::{Assignment, Directive, Report, Role},
     },
     time::Micros,
-    workload::HandoverPhase,
+    workload::{HandoverPhase, ServiceRuntime},
 };
 
 pub type PeerId = u64;
@@ -51,6 +51,12 @@ impl SharedState {
         // Peers learn of faults by directives, and one of an earlier release knows fewer kinds.
         let mut peer_spec = spec.clone();
         peer_spec.size.faults.clear();
+        let polling_services = ((0..).zip(Plan::new(spec).services))
+            .filter(|(_, service)| {
+                spec.size.groups[service.group].runtime == ServiceRuntime::Forward
+            })
+            .map(|(index, _)| index)
+            .collect();
         Ok(Self(Arc::new(Mutex::new(State {
             aggregate: Aggregate::new(spec),
             spec_json: serde_json::to_string(&peer_spec)?,
@@ -60,6 +66,7 @@ impl SharedState {
             unassigned_process_indices: 0..spec.client_process_count,
             clients: Audience::default(),
             services: (0..spec.size.services).map(|_| Audience::default()).collect(),
+            polling_services,
             watchers: Vec::new(),
         }))))
     }
@@ -78,6 +85,8 @@ pub struct State {
     unassigned_process_indices: std::ops::Range<usize>,
     clients: Audience,
     services: Vec<Audience>,
+    /// The services that connect for each report, and have not sent their final one.
+    polling_services: BTreeSet<u16>,
     watchers: Vec<(HandoverPhase, UnboundedSender<Handover>)>,
 }
 
@@ -109,7 +118,7 @@ impl State {
     }
 
     pub fn has_running_peers(&self) -> bool {
-        !self.peers.is_empty()
+        !self.peers.is_empty() || !self.polling_services.is_empty()
     }
 
     pub fn add_peer(
@@ -146,6 +155,9 @@ impl State {
         let Some(peer) = self.peers.get(&id) else { return };
         let role = peer.role.clone();
         if let Role::Service { service, .. } = role {
+            if report.is_final {
+                self.polling_services.remove(&service);
+            }
             for &interval in report.events.iter().flat_map(|events| &events.pauses) {
                 self.publish_directive(Directive::Pause { service, interval });
             }

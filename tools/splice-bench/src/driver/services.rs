@@ -13,6 +13,7 @@ use crate::{
     progress::create_progress_bar,
     scenario::Scenario,
     schedule::{DrawPurpose, shuffle_indices},
+    workload::ServiceRuntime,
 };
 
 const MAX_CONCURRENT_CREATIONS: usize = 64;
@@ -28,13 +29,11 @@ pub async fn create_services(scenario: &Scenario, coordinator_address: SocketAdd
         .map(Ok)
         .try_for_each_concurrent(MAX_CONCURRENT_CREATIONS, |(index, host)| async move {
             let (service, client) = (&scenario.plan.services[index], &scenario.client);
-            let arguments = [
-                "service",
-                &format!("--coordinator={coordinator_address}"),
-                &format!("--index={index}"),
-            ];
-            let command = scenario.binaries.build_service_command(&arguments)?;
+            let command = build_command(scenario, index, coordinator_address)?;
             let mut spec = build_spec(&service.name, &service.list_listen_urls(), command)?;
+            if scenario.binaries.without_namespaces {
+                spec.environment.insert("SPLICE_NAMESPACES".into(), "off".into());
+            }
             (spec.host, spec.replicas) = (Some(host), scenario.get_group(index).replicas);
             wait_for_start(client, create_service(client, &spec).await?, MAX_START_FAILURES)
                 .await?;
@@ -44,6 +43,24 @@ pub async fn create_services(scenario: &Scenario, coordinator_address: SocketAdd
         .await?;
     wait_for_replicas(scenario).await?;
     wait_for_gateways(scenario).await
+}
+
+fn build_command(
+    scenario: &Scenario,
+    index: usize,
+    coordinator: SocketAddr,
+) -> Result<Vec<String>> {
+    let (coordinator, index_option) =
+        (&format!("--coordinator={coordinator}"), &format!("--index={index}"));
+    match scenario.get_group(index).runtime {
+        ServiceRuntime::Sdk => {
+            scenario.binaries.build_service_command(&["service", coordinator, index_option])
+        }
+        ServiceRuntime::Forward => {
+            let arguments = ["plain-server", coordinator, index_option, "--port={port}"];
+            scenario.binaries.build_forwarded_command(&arguments)
+        }
+    }
 }
 
 async fn wait_for_replicas(scenario: &Scenario) -> Result<()> {

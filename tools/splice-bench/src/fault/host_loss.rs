@@ -10,7 +10,10 @@ use splice_api::{ReplicaState, Service};
 use tokio::time::{Instant, interval, sleep, timeout_at};
 
 use super::{FaultRunner, Targets};
-use crate::workload::FaultKind;
+use crate::{
+    coordinator::InstanceProcess,
+    workload::{FaultKind, ServiceRuntime},
+};
 
 /// Shorter than a move, so that a target is seen before it can become the holder and be lost.
 const INSTANCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -47,7 +50,9 @@ impl<'a> HostLoss<'a> {
     /// Announces each service that has gained an instance on the hosts since the last call.
     pub async fn announce_services(&mut self) -> Vec<Announcement> {
         let mut services = BTreeMap::<_, Vec<_>>::new();
-        for instance in self.runner.coordinator.list_instances_on(self.hosts) {
+        let mut instances = self.runner.coordinator.list_instances_on(self.hosts);
+        instances.extend(self.list_forwarded_instances().await);
+        for instance in instances {
             if self.known_instances.insert((instance.host, instance.pid)) {
                 services.entry(instance.service).or_default().push(instance.pid);
             }
@@ -59,6 +64,24 @@ impl<'a> HostLoss<'a> {
             Announcement { service, pids, record_index }
         };
         services.into_iter().zip(kinds).map(announce).collect()
+    }
+
+    /// A plain server knows neither its host nor its sidecar, so this asks control.
+    async fn list_forwarded_instances(&self) -> Vec<InstanceProcess> {
+        let scenario = self.runner.scenario;
+        let list_instances = async |service| {
+            let request = scenario.client.get(scenario.get_service_path(service));
+            let state: Option<Service> = request.timeout(READ_TIMEOUT).send().await.ok();
+            (state.into_iter().flat_map(|state| state.holder.into_iter().chain(state.target)))
+                .filter(|instance| self.hosts.contains(&instance.host))
+                .filter_map(move |it| {
+                    Some(InstanceProcess { service, pid: it.pid?, host: it.host })
+                })
+        };
+        let services = (0..scenario.plan.services.len()).filter(|&service| {
+            !self.hosts.is_empty() && scenario.get_group(service).runtime == ServiceRuntime::Forward
+        });
+        join_all(services.map(list_instances)).await.into_iter().flatten().collect()
     }
 
     /// Announces further services until `end`. Ends each service's record once it has left the

@@ -38,7 +38,7 @@ use crate::{
     scenario::Scenario,
     schedule::RunClock,
     telemetry::FaultScope,
-    workload::{Fault, FaultKind, HandoverPhase},
+    workload::{Fault, FaultKind, HandoverPhase, ServiceRuntime},
 };
 
 /// On several machines, targets are chosen and sent this long before the injection.
@@ -122,10 +122,10 @@ impl<'a> FaultRunner<'a> {
         self.records.borrow().iter().map(|(record, _)| record.clone()).collect()
     }
 
-    /// Names what cannot be done on several machines, where no machine sees another's handovers.
+    /// Names the faults that would wait for a handover which the driver cannot see.
     pub fn list_skipped_fields(&self) -> Vec<String> {
         let name_field = |(index, fault): (usize, &Fault)| match fault.kind {
-            _ if self.is_local() => None,
+            _ if self.can_watch_handovers(fault) => None,
             FaultKind::DestinationCrash => Some(format!("faults[{index}]")),
             _ => fault.on.map(|_| format!("faults[{index}].on")),
         };
@@ -157,7 +157,7 @@ impl<'a> FaultRunner<'a> {
         self.clock.sleep_until(fault.at_s - lead_s).await;
         let needs_handover = fault.kind == FaultKind::DestinationCrash;
         let phase = fault.on.or(needs_handover.then_some(HandoverPhase::Import));
-        let handover = match phase.filter(|_| self.is_local()) {
+        let handover = match phase.filter(|_| self.can_watch_handovers(fault)) {
             Some(phase) if is_instance_fault(fault.kind) => {
                 return self.hit_handovers(index, phase).await;
             }
@@ -303,7 +303,17 @@ impl<'a> FaultRunner<'a> {
     }
 
     fn is_skipped(&self, fault: &Fault) -> bool {
-        fault.kind == FaultKind::DestinationCrash && !self.is_local()
+        fault.kind == FaultKind::DestinationCrash && !self.can_watch_handovers(fault)
+    }
+
+    /// No machine sees another's handovers, and a plain server does not know of its own.
+    fn can_watch_handovers(&self, fault: &Fault) -> bool {
+        let mut groups = self.scenario.size().groups.iter();
+        self.is_local()
+            && groups.any(|group| {
+                group.runtime == ServiceRuntime::Sdk
+                    && fault.group.as_ref().is_none_or(|name| *name == group.name)
+            })
     }
 
     fn is_local(&self) -> bool {

@@ -164,14 +164,17 @@ fn measure_process(process: &Process, at_s: i64) -> Result<Measurement> {
     Ok(Measurement { sample, peaks })
 }
 
-/// Adds the instances of `agent` to `sample`. Returns their CPU time in milliseconds, that of
-/// exited ones included.
+/// Adds the instances of `agent` and their descendants to `sample`. Returns their CPU time in
+/// milliseconds, that of exited ones included.
 fn measure_instances(agent: &Process, sample: &mut Sample) -> Result<u64> {
     let agent_stat = agent.stat()?;
     let mut tick_count = (agent_stat.cutime + agent_stat.cstime) as u64;
-    for instance in list_children(agent)?.filter_map(|pid| Process::new(pid as i32).ok()) {
+    let mut pids: Vec<u32> = list_children(agent)?.collect();
+    while let Some(pid) = pids.pop() {
+        let Ok(instance) = Process::new(pid as i32) else { continue };
         let Ok(stat) = instance.stat() else { continue };
-        tick_count += stat.utime + stat.stime;
+        pids.extend(list_children(&instance).into_iter().flatten());
+        tick_count += stat.utime + stat.stime + (stat.cutime + stat.cstime) as u64;
         sample.instance_resident_bytes +=
             instance.statm().map_or(0, |statm| statm.resident * procfs::page_size());
         sample.instance_descriptor_count += instance.fd_count().unwrap_or_default() as u64;

@@ -3,10 +3,12 @@
 
 mod host;
 mod members;
+mod plain;
 mod rooms;
 mod server;
 mod sockets;
 mod state;
+mod websocket;
 
 use std::{
     collections::BTreeSet,
@@ -16,6 +18,7 @@ use std::{
 };
 
 pub use host::Host;
+pub use plain::run_plain_server;
 pub use server::Server;
 pub use sockets::{SocketServer, StreamHandler};
 use splice_sdk::{
@@ -26,7 +29,7 @@ use splice_sdk::{
 use crate::{
     session::{Script, Violation},
     telemetry::{
-        CoordinatorLink, Counter, ResetCause,
+        CoordinatorLink, Counter, FaultRecord, ResetCause,
         wire::{Directive, PeerMessage, Role},
     },
     time::{Interval, MILLISECOND, Micros, NEVER},
@@ -65,6 +68,15 @@ pub fn register_server(
     let group = &link.spec.size.groups[link.plan.services[usize::from(index)].group];
     let script = Script::new(&link.spec, group);
     Ok((link, Server::new(index, script)))
+}
+
+/// Keeps the ids of the `service_read_stop` faults that are in force for `service`.
+fn update_read_stops(fault_ids: &mut BTreeSet<usize>, fault: &FaultRecord, service: u16) {
+    if fault.interval.end < NEVER {
+        fault_ids.remove(&fault.id);
+    } else if fault.scope.kind == FaultKind::ServiceReadStop && fault.affects_service(service) {
+        fault_ids.insert(fault.id);
+    }
 }
 
 struct TestService<'a> {
@@ -120,14 +132,8 @@ impl<'a> TestService<'a> {
     fn handle_directive(&mut self, directive: Directive) {
         match directive {
             Directive::Watch(phases) => self.watched_phases = phases,
-            Directive::Fault(fault) if fault.interval.end < NEVER => {
-                self.read_stop_fault_ids.remove(&fault.id);
-            }
-            Directive::Fault(fault)
-                if fault.scope.kind == FaultKind::ServiceReadStop
-                    && fault.affects_service(self.server.index) =>
-            {
-                self.read_stop_fault_ids.insert(fault.id);
+            Directive::Fault(fault) => {
+                update_read_stops(&mut self.read_stop_fault_ids, &fault, self.server.index);
             }
             _ => {}
         }

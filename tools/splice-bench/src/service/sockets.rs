@@ -1,4 +1,4 @@
-//! A host with one socket per client, which runs a service behind a proxy other than Splice.
+//! A host with one socket per client, which runs a service without the SDK.
 
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -31,6 +31,8 @@ pub struct SocketServer<H> {
     pub listener: TcpListener,
     /// Each socket starts with a preamble, and a client may continue on a later socket.
     pub has_preamble: bool,
+    /// A client is reset when more output than this waits for it.
+    pub backlog_limit_bytes: usize,
     tls_config: Option<Arc<rustls::ServerConfig>>,
     sockets: FxHashMap<Token, Socket>,
     accepted_count: usize,
@@ -58,6 +60,7 @@ struct Client {
     output: BytesMut,
     is_finishing: bool,
     is_input_ended: bool,
+    is_input_paused: bool,
     is_reset: bool,
 }
 
@@ -80,6 +83,10 @@ impl Host for Clients {
     fn reset_stream(&mut self, stream: StreamId) {
         self.update_client(stream, |client| client.is_reset = true);
     }
+
+    fn set_reading(&mut self, stream: StreamId, is_reading: bool) {
+        self.update_client(stream, |client| client.is_input_paused = !is_reading);
+    }
 }
 
 impl<H: StreamHandler> SocketServer<H> {
@@ -97,6 +104,7 @@ impl<H: StreamHandler> SocketServer<H> {
             handler,
             clients: Clients::default(),
             has_preamble: false,
+            backlog_limit_bytes: usize::MAX,
             poll,
             listener,
             tls_config,
@@ -177,20 +185,29 @@ impl<H: StreamHandler> SocketServer<H> {
     pub fn flush_clients(&mut self) {
         while let Some(id) = self.clients.changed_ids.pop() {
             let reason = match self.read_input(id).and_then(|()| self.write_output(id)) {
+                Ok(false) if self.has_overflowed(id) => CloseReason::BacklogOverflow,
                 Ok(false) => continue,
                 Ok(true) => CloseReason::Finished,
                 Err(_) => CloseReason::ClientReset(0),
             };
             for (token, _) in self.clients.by_id.remove(&id).unwrap_or_default().sockets {
-                self.sockets.remove(&token);
+                if let Some(socket) = self.sockets.remove(&token).filter(|_| !reason.is_clean()) {
+                    socket.stream.reset();
+                }
             }
             self.handler.handle_close(&mut self.clients, id, reason);
         }
     }
 
+    fn has_overflowed(&self, id: StreamId) -> bool {
+        self.clients.by_id.get(&id).is_some_and(|it| it.output.len() > self.backlog_limit_bytes)
+    }
+
     /// Reads a client's input, and changes to its next socket at that socket's offset.
     fn read_input(&mut self, id: StreamId) -> io::Result<()> {
-        while let Some(client) = self.clients.by_id.get_mut(&id).filter(|it| !it.is_input_ended) {
+        while let Some(client) = self.clients.by_id.get_mut(&id)
+            && !(client.is_input_ended || client.is_input_paused)
+        {
             let token = client.sockets[0].0;
             let stream =
                 &mut self.sockets.get_mut(&token).expect("a client's sockets exist").stream;

@@ -108,6 +108,12 @@ impl PagedState {
         self.summary.checksum = self.summary.checksum.wrapping_sub(old_hash).wrapping_add(hash);
     }
 
+    /// Returns whether the pages' content matches the checksum.
+    pub fn verify_pages(&self) -> bool {
+        let hashes = self.pages.iter().map(|(&key, page)| hash_page(key, &page.bytes));
+        hashes.fold(0, u64::wrapping_add) == self.summary.checksum
+    }
+
     pub fn get_summary(&self) -> &StateSummary {
         &self.summary
     }
@@ -156,6 +162,15 @@ mod tests {
         source.allocate_pages(2, 10, |key| dirty_keys.push(key));
         let matches = dirty_keys.iter().map(|&key| copy_pages(&source, &mut target, &[key]));
         assert_eq!(matches.collect::<Vec<_>>(), [false, false, true]);
+    }
+
+    #[test]
+    fn verification_detects_a_changed_byte() {
+        let mut state = create_state();
+        state.allocate_pages(0, 3 * PAGE_BYTES, drop);
+        assert!(state.verify_pages());
+        state.pages[1].bytes[7] ^= 1;
+        assert!(!state.verify_pages());
     }
 
     #[test]

@@ -34,7 +34,7 @@ const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const REPORTS_PER_S: u32 = 500;
 const PONG_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers a freeze timeout, and the report of the pause that follows it.
-const ATTRIBUTION_DELAY: Micros = 3 * SECOND;
+pub(super) const ATTRIBUTION_DELAY: Micros = 3 * SECOND;
 const INITIAL_PING_COUNT: usize = 8;
 
 /// The event loop's handle to the coordinator.
@@ -66,7 +66,7 @@ impl Writer {
     }
 }
 
-fn create_ping(clock: &Clock) -> PeerMessage {
+pub(super) fn create_ping(clock: &Clock) -> PeerMessage {
     PeerMessage::Ping { sent_at: read_monotonic_clock(), estimate: clock.get_estimate() }
 }
 
@@ -74,14 +74,9 @@ impl CoordinatorLink {
     /// Registers with the coordinator at `address`, retrying the dial for `timeout`.
     pub fn connect(address: SocketAddr, role: Role, timeout: Duration) -> Result<Self> {
         let side = if role == Role::Client { Side::Client } else { Side::Service };
-        let socket = Arc::new(dial_coordinator(address, timeout)?);
+        let (socket, assignment) = register_peer(address, role, timeout)?;
+        let socket = Arc::new(socket);
         let writer = Writer(Arc::new(Mutex::new(socket.clone())));
-        writer.send_messages(&[&PeerMessage::Register {
-            protocol_version: PROTOCOL_VERSION,
-            role,
-        }])?;
-        let assignment = read_frame::<Result<Assignment, String>>(&mut socket.as_ref())?
-            .map_err(|reason| anyhow!("the coordinator at {address} refused: {reason}"))?;
         let spec: RunSpec = serde_json::from_str(&assignment.spec_json)?;
         let plan = Plan::new(&spec);
 
@@ -97,8 +92,7 @@ impl CoordinatorLink {
         let attributor = Attributor::new(&spec, &plan, side);
         let peer_count =
             if side == Side::Client { spec.client_process_count } else { spec.size.services };
-        let interval = (Duration::from_secs(peer_count as u64) / REPORTS_PER_S)
-            .clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL);
+        let interval = get_report_interval(peer_count);
         let reporter = Reporter {
             attributor,
             clock: clock.clone(),
@@ -276,15 +270,42 @@ impl Reporter {
     }
 
     fn take_report(&mut self, is_final: bool) -> PeerMessage {
-        if self.clock.get_time() > 0 {
-            let error_bound = self.clock.get_error_bound(read_monotonic_clock());
-            self.attributor.get_histogram(Series::ClockError).record(error_bound);
-        }
-        let mut report =
-            self.attributor.take_report(if is_final { Micros::MAX } else { self.horizon });
-        report.is_final = is_final;
-        PeerMessage::Report(Box::new(report))
+        build_report(&mut self.attributor, &self.clock, self.horizon, is_final)
     }
+}
+
+pub(super) fn build_report(
+    attributor: &mut Attributor,
+    clock: &Clock,
+    horizon: Micros,
+    is_final: bool,
+) -> PeerMessage {
+    if clock.get_time() > 0 {
+        let error_bound = clock.get_error_bound(read_monotonic_clock());
+        attributor.get_histogram(Series::ClockError).record(error_bound);
+    }
+    let mut report = attributor.take_report(if is_final { Micros::MAX } else { horizon });
+    report.is_final = is_final;
+    PeerMessage::Report(Box::new(report))
+}
+
+pub(super) fn get_report_interval(peer_count: usize) -> Duration {
+    (Duration::from_secs(peer_count as u64) / REPORTS_PER_S)
+        .clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL)
+}
+
+/// Registers with the coordinator at `address`, retrying the dial for `timeout`.
+pub(super) fn register_peer(
+    address: SocketAddr,
+    role: Role,
+    timeout: Duration,
+) -> Result<(TcpStream, Assignment)> {
+    let mut socket = dial_coordinator(address, timeout)?;
+    let request = PeerMessage::Register { protocol_version: PROTOCOL_VERSION, role };
+    socket.write_all(&wire::encode_frame(&request)).context("cannot write to the coordinator")?;
+    let assignment = read_frame::<Result<Assignment, String>>(&mut socket)?
+        .map_err(|reason| anyhow!("the coordinator at {address} refused: {reason}"))?;
+    Ok((socket, assignment))
 }
 
 fn dial_coordinator(address: SocketAddr, timeout: Duration) -> Result<TcpStream> {
@@ -298,7 +319,7 @@ fn dial_coordinator(address: SocketAddr, timeout: Duration) -> Result<TcpStream>
     }
 }
 
-fn read_frame<T: DeserializeOwned>(reader: &mut impl Read) -> Result<T> {
+pub(super) fn read_frame<T: DeserializeOwned>(reader: &mut impl Read) -> Result<T> {
     let mut prefix = [0; 4];
     reader.read_exact(&mut prefix).context("cannot read from the coordinator")?;
     let mut body = wire::allocate_frame_body(prefix)?;

@@ -1,5 +1,5 @@
-//! The client side of WebSocket (RFC 6455), as a stream of binary payload. Unlike a library's
-//! client it keeps no buffer per connection, and lets a write be split inside a frame header.
+//! WebSocket (RFC 6455) as a stream of binary payload. Unlike a library's client, this one keeps no
+//! buffer per connection, and lets a write be split inside a frame header.
 
 use bytes::BufMut;
 
@@ -26,7 +26,20 @@ pub fn encode_upgrade_request(host: &str, path: &str) -> String {
     )
 }
 
+/// Answers [`encode_upgrade_request`], whose key is always the same.
+pub fn encode_upgrade_response() -> String {
+    format!(
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Accept: {ACCEPT}\r\n\r\n"
+    )
+}
+
 pub fn encode_binary(payload: &[u8], mask: [u8; 4]) -> Vec<u8> {
+    encode_frames(payload, Some(mask))
+}
+
+/// A server's frames have no `mask`.
+pub fn encode_frames(payload: &[u8], mask: Option<[u8; 4]>) -> Vec<u8> {
     let mut frames = Vec::with_capacity(payload.len() + 14);
     payload
         .chunks(MAX_MESSAGE_BYTES)
@@ -34,23 +47,50 @@ pub fn encode_binary(payload: &[u8], mask: [u8; 4]) -> Vec<u8> {
     frames
 }
 
-pub fn encode_close(mask: [u8; 4]) -> Vec<u8> {
+pub fn encode_close(mask: impl Into<Option<[u8; 4]>>) -> Vec<u8> {
     let mut frame = Vec::new();
-    append_frame(CLOSE, &NORMAL_CLOSURE, mask, &mut frame);
+    append_frame(CLOSE, &NORMAL_CLOSURE, mask.into(), &mut frame);
     frame
 }
 
-fn append_frame(opcode: u8, payload: &[u8], mask: [u8; 4], output: &mut Vec<u8>) {
+fn append_frame(opcode: u8, payload: &[u8], mask: Option<[u8; 4]>, output: &mut Vec<u8>) {
     output.put_u8(FINAL_FRAGMENT | opcode);
     let (len_code, extension_len) = match payload.len() {
         len @ ..126 => (len as u8, 0),
         ..0x1_0000 => (126, 2),
         _ => (127, 8),
     };
-    output.put_u8(MASKED | len_code);
+    output.put_u8(mask.map_or(0, |_| MASKED) | len_code);
     output.put_slice(&(payload.len() as u64).to_be_bytes()[8 - extension_len..]);
+    let Some(mask) = mask else { return output.put_slice(payload) };
     output.put_slice(&mask);
-    output.extend(payload.iter().enumerate().map(|(index, byte)| byte ^ mask[index % 4]));
+    output.extend(apply_mask(payload, mask));
+}
+
+fn apply_mask(payload: &[u8], mask: [u8; 4]) -> impl Iterator<Item = u8> {
+    payload.iter().enumerate().map(move |(index, byte)| byte ^ mask[index % 4])
+}
+
+/// Removes a complete frame of this client from `input`. Returns its payload, or `None` for a Close.
+pub fn take_client_frame(input: &mut Vec<u8>) -> Option<Option<Vec<u8>>> {
+    let (&[first, len_code], remainder) = input.split_first_chunk()?;
+    let (len, remainder) = split_length(len_code & !MASKED, remainder)?;
+    let (&mask, remainder) = remainder.split_first_chunk()?;
+    let (payload, remainder) = remainder.split_at_checked(len)?;
+    let payload = (first & !FINAL_FRAGMENT != CLOSE).then(|| apply_mask(payload, mask).collect());
+    *input = remainder.to_vec();
+    Some(payload)
+}
+
+/// Returns the payload's length, and the bytes after the length's extension in `input`.
+fn split_length(len_code: u8, input: &[u8]) -> Option<(usize, &[u8])> {
+    let (len_bytes, remainder) = match len_code {
+        ..126 => return Some((len_code.into(), input)),
+        126 => input.split_at_checked(2)?,
+        127 => input.split_at_checked(8)?,
+        _ => return None,
+    };
+    Some((len_bytes.iter().fold(0, |len, &byte| len << 8 | usize::from(byte)), remainder))
 }
 
 /// What the server sent.
@@ -137,14 +177,10 @@ impl Decoder {
 /// length.
 fn take_data_header(input: &mut &[u8]) -> Option<usize> {
     let (&[first, len_code], remainder) = input.split_first_chunk()?;
-    let (len_bytes, remainder) = match (first & !FINAL_FRAGMENT, len_code) {
-        (BINARY | CONTINUATION, ..126) => (&input[1..2], remainder),
-        (BINARY | CONTINUATION, 126) => remainder.split_at_checked(2)?,
-        (BINARY | CONTINUATION, 127) => remainder.split_at_checked(8)?,
-        _ => return None,
-    };
-    *input = remainder;
-    Some(len_bytes.iter().fold(0, |len, &byte| len << 8 | usize::from(byte)))
+    let is_data = matches!(first & !FINAL_FRAGMENT, BINARY | CONTINUATION);
+    let len;
+    (len, *input) = split_length(len_code, remainder).filter(|_| is_data)?;
+    Some(len)
 }
 
 #[cfg(test)]

@@ -47,8 +47,20 @@ pub struct Group {
     #[serde(default)]
     pub zipf: f64,
     /// Omitted if 0, because the test service of release 0.2.0 refuses unknown fields.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub replicas: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub runtime: ServiceRuntime,
+}
+
+/// How the test service of a group runs.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServiceRuntime {
+    #[default]
+    Sdk,
+    /// A plain server under `sidecar --forward`, which moves as a process image.
+    Forward,
 }
 
 /// One entry of `moves`.
@@ -214,8 +226,8 @@ pub enum HandoverPhase {
     Import,
 }
 
-fn is_zero(count: &u32) -> bool {
-    *count == 0
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn get_default_count() -> usize {

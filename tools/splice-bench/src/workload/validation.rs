@@ -116,6 +116,14 @@ fn validate_group(group: &Group, size: &Size, workload: &Workload) -> Result<()>
     check_range("services", group.services as f64, 1.0, MAX_NODE_COUNT)?;
     check_range("connections", group.connections as f64, 0.0, MAX_CONNECTION_COUNT)?;
     check_range("replicas", group.replicas.into(), 0.0, 1.0)?;
+    if group.runtime == ServiceRuntime::Forward {
+        ensure!(group.replicas == 0, "replicas is 1, but the runtime \"forward\" has no replica");
+        let quic_share = workload.profiles[profile].protocols.get(&Protocol::Quic);
+        ensure!(
+            quic_share.is_none_or(|&share| share == 0.0),
+            "profile {profile:?} uses quic, which the runtime \"forward\" does not serve"
+        );
+    }
     check_range("zipf", group.zipf, 0.0, 100.0)
 }
 
