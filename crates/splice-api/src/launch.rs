@@ -71,8 +71,22 @@ pub struct Launch {
     /// `is_move_target` is set too.
     #[serde(default)]
     pub is_replica: bool,
+    /// Set if the holder runs an adapter and this target continues its process image, so that it
+    /// starts no program.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adapter: Option<AdapterProgram>,
     /// The instance enforces this roster from its first link on. Fencing relies on that.
     pub roster: GatewayRoster,
+}
+
+/// A program that moves as a process image, but can hand its clients to another program.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AdapterProgram {
+    /// It accepts the loss of the state that it does not declare.
+    pub allows_rollouts: bool,
+    /// Its flags and limits, which only sidecars decode.
+    pub hello: String,
 }
 
 /// Asks for the launch and certificate of an instance in the agent's view.

@@ -135,6 +135,8 @@ pub enum InstanceReport {
     ReplicaAddressBound { epoch: Epoch },
     /// After `InstanceView::next_address` of `epoch`, it uses only the address that control lists for it.
     ReplicaAddressSettled { epoch: Epoch },
+    /// Like `MovesAsImage`, but a declared transfer can deploy another program.
+    RunsAdapter { adapter: crate::AdapterProgram },
 }
 
 /// What an aborted attempt has cost, and what it says about further ones.

@@ -7,6 +7,8 @@ export const ANSWERS_REQUESTS_FLAG = 2;
 export const GETS_PINGS_FLAG = 4;
 export const ANSWERS_PINGS_FLAG = 8;
 export const CHECKPOINTS_FLAG = 16;
+export const IMAGE_FLAG = 64;
+export const ALLOWS_ROLLOUTS_FLAG = 128;
 export const PROTECTED_MOVE = 2;
 
 /** The payload of `Version`. */
@@ -60,6 +62,7 @@ export enum Event {
   WebSocketPing = 21,
   WebSocketPong = 22,
   StreamConnection = 23,
+  Moved = 24,
   Prepare = 32,
   Copy = 33,
   Freeze = 34,
@@ -117,4 +120,5 @@ export enum Reply {
   Drained = 105,
   Refused = 106,
   Quiesced = 107,
+  Exit = 108,
 }

@@ -67,7 +67,8 @@ impl RouteMap {
             && (services.iter().map(|it| &it.revisions))
                 .any(|it| it.get_pending_index().is_some() && !it.is_latest_failed);
         let requests = self.build_requests(&request.selection, |service| {
-            let needs_force = service.get_move_refusal().is_some() || service.moves_as_image();
+            let needs_force =
+                service.get_move_refusal().is_some() || service.is_unmodified_server();
             let can_move = service.has_agent() && (force || !needs_force);
             let goal = match service.revisions.get_pending_index() {
                 Some(_) if should_skip_failed && service.revisions.is_latest_failed => return None,

@@ -66,8 +66,20 @@ impl ServiceRecord {
                 TargetRefusal { cause: cause.clone(), revision_index: build.revision_index };
             self.get_instance_mut(source_id)?.target_refusal = Some(refusal);
         }
+        let has_fallback = is_same_build && self.allows_rollouts();
         let record = self.find_move_by_epoch(epoch)?;
         record.status.reset_connection_count += details.reset_connection_count;
+        // Declared state loses less than a takeover, or than the holder's exit.
+        if details.permits_takeover
+            && has_fallback
+            && (record.request.force || record.departure.is_some())
+            && !std::mem::replace(&mut record.uses_declared_state, true)
+        {
+            failure.is_retryable = true;
+            let max_attempts = record.status.attempt_count + DEFAULT_MAX_ATTEMPTS;
+            record.request.max_attempts = record.request.max_attempts.max(Some(max_attempts));
+            return Some(());
+        }
         // A holder that is about to stop may still become movable before its deadline.
         if details.permits_takeover && record.request.force && record.departure.is_none() {
             failure.is_retryable = true;

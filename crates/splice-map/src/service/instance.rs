@@ -70,6 +70,9 @@ pub(crate) struct InstanceRecord {
     pub moves_as_image: bool,
     #[serde(with = "As::<Since5>")]
     pub(super) replica_address: ReplicaAddress,
+    /// Set by its `RunsAdapter` report.
+    #[serde(with = "As::<Since5<Option<Stored>>>")]
+    pub(super) adapter: Option<splice_api::AdapterProgram>,
 }
 
 /// Where a new instance runs.
@@ -154,6 +157,7 @@ impl ServiceRecord {
             target_refusal: None,
             takeover: None,
             moves_as_image: false,
+            adapter: None,
             replica_address: ReplicaAddress::default(),
         }
     }
@@ -230,6 +234,7 @@ impl ServiceRecord {
                 .map_or(self.route.generation, |it| it.generation),
             placement: instance.first_placement,
             is_move_target: self.route.holder.is_some() && instance.takeover.is_none(),
+            adapter: self.find_continued_adapter(instance).cloned(),
             is_replica: self.is_any_replica(instance.id()),
             roster: cluster.get_roster(self.spec.group_name()),
         }

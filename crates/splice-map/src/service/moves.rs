@@ -50,6 +50,9 @@ pub(crate) struct MoveRecord {
     pub departure: Option<Departure>,
     #[serde(with = "As::<crate::Since5>")]
     pub takeover_request: Option<TakeoverRequest>,
+    /// The holder's image was refused, so its further attempts carry declared state.
+    #[serde(with = "As::<crate::Since5>")]
+    pub uses_declared_state: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,6 +179,7 @@ impl MoveRecord {
             reported_digest: None,
             departure: None,
             takeover_request: None,
+            uses_declared_state: false,
         }
     }
 }

@@ -107,6 +107,11 @@ impl ServiceRecord {
                     instance.moves_as_image = true;
                 }
             }
+            InstanceReport::RunsAdapter { adapter } => {
+                if let Some(instance) = self.get_instance_mut(instance_id) {
+                    instance.record_adapter(adapter);
+                }
+            }
             InstanceReport::SupportsReplicaReaddress => {
                 if let Some(instance) = self.get_instance_mut(instance_id) {
                     instance.replica_address.is_supported = true;

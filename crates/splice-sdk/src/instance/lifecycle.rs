@@ -56,7 +56,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
             && !was_supported
             && self.context.options.moves_as_image
         {
-            driver.queue_report(InstanceReport::MovesAsImage);
+            driver.queue_report(match self.context.options.adapter.clone() {
+                Some(adapter) => InstanceReport::RunsAdapter { adapter },
+                None => InstanceReport::MovesAsImage,
+            });
         }
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);

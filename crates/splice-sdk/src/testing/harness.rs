@@ -273,6 +273,7 @@ pub(super) fn create_context(epoch: u64, options: Options, now: Instant) -> Cont
         placement: create_placement(epoch),
         is_move_target: epoch > 1,
         is_replica: false,
+        adapter: None,
         roster: GatewayRoster::default(),
     };
     let options = options.clamp_durations();

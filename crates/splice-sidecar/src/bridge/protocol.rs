@@ -7,6 +7,8 @@ pub const ANSWERS_REQUESTS_FLAG: u64 = 2;
 pub const GETS_PINGS_FLAG: u64 = 4;
 pub const ANSWERS_PINGS_FLAG: u64 = 8;
 pub const CHECKPOINTS_FLAG: u64 = 16;
+pub const IMAGE_FLAG: u64 = 64;
+pub const ALLOWS_ROLLOUTS_FLAG: u64 = 128;
 pub const PROTECTED_MOVE: u64 = 2;
 
 /// The payload of `Version`.
@@ -77,6 +79,7 @@ pub enum Event {
     WebSocketPing = 21,
     WebSocketPong = 22,
     StreamConnection = 23,
+    Moved = 24,
     Prepare = 32,
     Copy = 33,
     Freeze = 34,
@@ -138,4 +141,5 @@ pub enum Reply {
     Drained = 105,
     Refused = 106,
     Quiesced = 107,
+    Exit = 108,
 }

@@ -11,6 +11,8 @@ const (
 	GetsPingsFlag       = 4
 	AnswersPingsFlag    = 8
 	CheckpointsFlag     = 16
+	ImageFlag           = 64
+	AllowsRolloutsFlag  = 128
 	ProtectedMove       = 2
 )
 
@@ -80,6 +82,7 @@ const (
 	WebSocketPing    Type = 21
 	WebSocketPong    Type = 22
 	StreamConnection Type = 23
+	Moved            Type = 24
 	Prepare          Type = 32
 	Copy             Type = 33
 	Freeze           Type = 34
@@ -137,4 +140,5 @@ const (
 	Drained     Type = 105
 	Refused     Type = 106
 	Quiesced    Type = 107
+	Exit        Type = 108
 )

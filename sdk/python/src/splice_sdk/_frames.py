@@ -12,6 +12,8 @@ ANSWERS_REQUESTS_FLAG = 2
 GETS_PINGS_FLAG = 4
 ANSWERS_PINGS_FLAG = 8
 CHECKPOINTS_FLAG = 16
+IMAGE_FLAG = 64
+ALLOWS_ROLLOUTS_FLAG = 128
 PROTECTED_MOVE = 2
 HEADER = Struct("<IBQ")  # Payload length, type and id.
 
@@ -69,6 +71,7 @@ class Event(IntEnum):
     WEBSOCKET_PING = 21
     WEBSOCKET_PONG = 22
     STREAM_CONNECTION = 23
+    MOVED = 24
     PREPARE = 32
     COPY = 33
     FREEZE = 34
@@ -128,3 +131,4 @@ class Reply(IntEnum):
     DRAINED = 105
     REFUSED = 106
     QUIESCED = 107
+    EXIT = 108

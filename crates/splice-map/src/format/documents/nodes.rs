@@ -154,6 +154,10 @@ define_layouts! {
         ReplicaAddressSettled {
             epoch: Epoch,
         },
+        RunsAdapter {
+            #[serde(with = "As::<Stored>")]
+            adapter: AdapterProgram,
+        },
     }
 
     struct AgentHeartbeat {

@@ -7,7 +7,7 @@ use splice_api::*;
 use splice_proto::{id::*, route::*};
 
 use super::{Stored, define_layouts};
-use crate::{Since2, Since3};
+use crate::{Since2, Since3, Since5};
 
 define_layouts! {
     struct Route {
@@ -156,5 +156,12 @@ define_layouts! {
         roster: GatewayRoster,
         #[serde(with = "As::<Since3>")]
         is_replica: bool,
+        #[serde(with = "As::<Since5<Option<Stored>>>")]
+        adapter: Option<AdapterProgram>,
+    }
+
+    struct AdapterProgram {
+        allows_rollouts: bool,
+        hello: String,
     }
 }
