@@ -73,9 +73,14 @@ fn serve_instance(arguments: SidecarArguments) -> Result<()> {
         let forwarder = Forwarder::start(arguments.child, arguments.forward, &mut options)?;
         return Ok(Runtime::new(override_limits(options))?.run(forwarder)?);
     }
-    let (bridge, options) = Bridge::start(arguments.child, arguments.subprotocols, |hello| {
-        hello.apply_settings(&mut options);
-        override_limits(options)
-    })?;
+    let (bridge, options) = Bridge::start(
+        arguments.child,
+        arguments.subprotocols,
+        arguments.forward.exposed_addresses,
+        |hello| {
+            hello.apply_settings(&mut options);
+            override_limits(options)
+        },
+    )?;
     Ok(Runtime::new(options)?.run(bridge)?)
 }

@@ -121,6 +121,16 @@ impl EventWindow {
         }
     }
 
+    /// Continues a window that had `ping_count` unanswered pings. The rest is measured again.
+    pub fn with_pings(ping_count: usize, now: Instant) -> Self {
+        let unanswered_batches = (0..ping_count).map(|_| (now, Batch::default())).collect();
+        Self { unanswered_batches, ..Self::new() }
+    }
+
+    pub fn count_pings(&self) -> usize {
+        self.unanswered_batches.len()
+    }
+
     /// Counts an event, and returns whether `client` must pause until [`Self::handle_pong`].
     #[must_use]
     pub fn record_event(&mut self, client: ClientId, byte_count: usize, now: Instant) -> bool {

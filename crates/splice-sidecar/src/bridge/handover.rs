@@ -9,6 +9,7 @@ use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
     Bridge,
+    frame::{Event, PROTECTED_MOVE},
     hello::Version,
     requests::{Request, RequestKind},
     state::{Failure, Progress, Readiness},
@@ -18,9 +19,24 @@ use super::{
 const MAX_COPY_BACKLOG_BYTES: usize = 256 << 10;
 
 impl Bridge {
+    pub(super) fn start_declared_transfer(&mut self, context: &Context) {
+        let mode = if self.hello.is_adapter() {
+            // It never interrupts a handler. If it refuses a forced move, that becomes a takeover.
+            0
+        } else if context.is_move_protected() && self.hello.version == Version::V4 {
+            PROTECTED_MOVE
+        } else {
+            context.is_move_forced().into()
+        };
+        self.channel.push_event(Event::Prepare, mode, &[]);
+        self.state.handle_prepare();
+        self.has_converged = false;
+    }
+
     pub(super) fn poll_preparation(&mut self, context: &mut Context) -> Poll<Result> {
         let now = self.get_uptime(context);
-        if context.is_pause_next()
+        if self.has_converged
+            && context.is_pause_next()
             && let Some(request) = self.state.start_quiesce(now)
         {
             self.send_request(request, &[]);
@@ -35,6 +51,7 @@ impl Bridge {
         }
         if ready!(self.apply_progress(progress))? == Readiness::Converged {
             context.repeat_prepare_before_pause();
+            self.has_converged = true;
         }
         self.poll_unanswered_requests(context)
     }

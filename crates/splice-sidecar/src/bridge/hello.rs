@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use splice_sdk::{Options, PingHandling};
 
 use super::frame::{
-    ANSWERS_PINGS_FLAG, ANSWERS_REQUESTS_FLAG, ANSWERS_UPGRADES_FLAG, CHECKPOINTS_FLAG,
-    DEFAULT_TIMEOUTS, Frame, GETS_PINGS_FLAG, MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Reply, Timeouts,
+    ALLOWS_ROLLOUTS_FLAG, ANSWERS_PINGS_FLAG, ANSWERS_REQUESTS_FLAG, ANSWERS_UPGRADES_FLAG,
+    CHECKPOINTS_FLAG, DEFAULT_TIMEOUTS, Frame, GETS_PINGS_FLAG, IMAGE_FLAG, MAX_PAYLOAD_BYTES,
+    PROTOCOL_VERSION, Reply, Timeouts,
 };
 
 const MIN_VERSION: u64 = Version::V3 as u64;
@@ -21,6 +22,7 @@ const REPLICA_REFUSAL: &str = "its program takes no checkpoints: only the Rust, 
  libraries do, without an adapter or a moved subscription";
 /// How far the freeze hook of an aborted move may stall clients beyond the freeze timeout.
 const FREEZE_HOOK_GRACE_MS: u64 = 300;
+const MAX_ROLLOUT_OPTION_BYTES: usize = 128;
 /// Leaves room in a frame for the head of a request.
 const MAX_LIMIT_BYTES: usize = MAX_PAYLOAD_BYTES - (1 << 20);
 
@@ -46,6 +48,8 @@ struct Settings {
     backlog_limit_bytes: Option<usize>,
     ping_interval_ms: Option<u64>,
     pong_timeout_ms: Option<u64>,
+    /// How a program sets `ALLOWS_ROLLOUTS_FLAG`, for a refusal.
+    rollout_option: Option<String>,
 }
 
 impl Hello {
@@ -63,10 +67,15 @@ impl Hello {
         if version == Version::V3 && flags & CHECKPOINTS_DURING_MOVES_FLAG == 0 {
             flags &= !CHECKPOINTS_FLAG;
         }
-        let settings = match payload {
+        let settings: Settings = match payload {
             [] => Settings::default(),
             json => serde_json::from_slice(json).context("the hello has invalid settings")?,
         };
+        let option_bytes = settings.rollout_option.as_ref().map_or(0, String::len);
+        ensure!(
+            option_bytes <= MAX_ROLLOUT_OPTION_BYTES,
+            "rollout_option has {option_bytes} bytes, expected at most {MAX_ROLLOUT_OPTION_BYTES}"
+        );
         Ok(Self { version, flags, settings })
     }
 
@@ -91,6 +100,32 @@ impl Hello {
         self.has_flag(if is_upgrade { ANSWERS_UPGRADES_FLAG } else { ANSWERS_REQUESTS_FLAG })
     }
 
+    /// Returns whether the service moves as a process image while its program stays the same.
+    pub fn is_adapter(&self) -> bool {
+        self.has_flag(IMAGE_FLAG)
+    }
+
+    pub fn allows_rollouts(&self) -> bool {
+        self.has_flag(ALLOWS_ROLLOUTS_FLAG)
+    }
+
+    /// Returns why the service takes no declared state from an adapter, if so. `image_refusal` is
+    /// why the move carries no image, unless the reason is a new program.
+    pub fn describe_refusal(&self, image_refusal: Option<&str>) -> Option<String> {
+        let option = self.settings.rollout_option.as_deref().unwrap_or("its option for rollouts");
+        let advice = format!("add {option}, and declare the state that must continue");
+        (self.is_adapter() && !self.allows_rollouts()).then(|| match image_refusal {
+            Some(cause) => format!(
+                "the program has not opted in to moves without a process image: {advice}. It has \
+                 no image because {cause}"
+            ),
+            None => format!(
+                "the new program has not opted in to rollouts, which reset undeclared state: \
+                 {advice}; or force the rollout, which resets all clients"
+            ),
+        })
+    }
+
     pub fn apply_settings(&self, options: &mut Options) {
         let settings = &self.settings;
         if let Some(limit_bytes) = settings.message_limit_bytes {
@@ -113,6 +148,7 @@ impl Hello {
             options.replica_refusal = Some(REPLICA_REFUSAL.into());
         }
         options.checkpoints_during_moves = true;
+        options.restarts_if_forced = self.is_adapter();
         if self.has_flag(ANSWERS_PINGS_FLAG) {
             options.ping_handling = PingHandling::Manual;
         } else if self.has_flag(GETS_PINGS_FLAG) {

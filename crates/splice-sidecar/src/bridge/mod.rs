@@ -10,13 +10,16 @@ mod frame;
 mod handover;
 mod hello;
 mod http;
+mod image;
 mod input_quota;
 mod requests;
+mod start;
 mod state;
 mod unanswered_requests;
 
 use std::{
     mem,
+    net::SocketAddr,
     os::fd::{AsFd, BorrowedFd},
     task::{Poll, ready},
     time::{Duration, Instant},
@@ -24,6 +27,7 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use serde_json::{Value, json};
+use splice_api::AdapterProgram;
 use splice_sdk::{
     Activation, ClientId, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message,
     Options, Protocol, Result, Service, StopReason, StreamId,
@@ -35,12 +39,18 @@ use self::{
     commands::{PendingAnswers, apply_command, encode_writable},
     descriptions::{describe_close, describe_stream},
     event_window::{EventWindow, OPEN_BYTES},
-    frame::{Command, DEFAULT_TIMEOUTS, Event, Frame, MAX_PAYLOAD_BYTES, PROTECTED_MOVE, Reply},
-    hello::{Hello, Version},
+    frame::{Command, DEFAULT_TIMEOUTS, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
+    hello::Hello,
+    image::{ImageMoves, Transfer},
     input_quota::InputQuotas,
+    start::{Process, StartedChild, create_isolation, start_child},
     state::{ChildState, Effect, Lifecycle},
 };
-use crate::child::{Child, ChildArguments, EXIT_KEY};
+use crate::{
+    child::{ChildArguments, EXIT_KEY, NamespaceSource},
+    forward::{Isolation, LaunchDetails},
+    image::WAKE_KEY,
+};
 
 /// How long the libraries wait for running work before the stop hook of a finish or termination.
 const STOP_WORK_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUTS.stop_ms);
@@ -48,10 +58,16 @@ const CHANNEL_KEY: u32 = 0;
 /// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
+/// The order of the first four fields is the order in which they must be dropped. So the child sees
+/// the socket close before it is waited for.
 pub(crate) struct Bridge {
-    /// Declared before `child`, so that the child sees the socket close before it is waited for.
+    images: ImageMoves,
     channel: Channel,
-    child: Child,
+    /// `None` on the target of an image, until that is staged.
+    process: Option<Process>,
+    isolation: Option<Isolation>,
+    /// The move's copying has converged, so the next `poll_prepare` precedes the pause.
+    has_converged: bool,
     has_write_interest: bool,
     start_time: Instant,
     freeze_timeout: Duration,
@@ -77,18 +93,50 @@ impl Bridge {
     pub fn start(
         arguments: ChildArguments,
         subprotocols: Vec<String>,
+        exposed_addresses: Vec<SocketAddr>,
         build_options: impl FnOnce(&Hello) -> Options,
     ) -> anyhow::Result<(Self, Options)> {
-        let (mut channel, child, hello) = Channel::open(arguments)?;
-        let options = build_options(&hello);
+        let launch = LaunchDetails::read();
+        let mut images = ImageMoves::new(arguments.clone(), exposed_addresses)?;
+        images.is_standby = launch.is_move_target.is_none();
+        let start_program = |namespaces| {
+            let (StartedChild { channel, process, isolation }, hello) =
+                start_child(&arguments, namespaces)?;
+            anyhow::Ok((channel, Some(process), isolation, hello))
+        };
+        let namespaces = NamespaceSource::open();
+        let (mut channel, process, isolation, hello) = match launch.adapter {
+            None => start_program(namespaces)?,
+            Some(adapter) => match namespaces.and_then(create_isolation) {
+                Err(error) if adapter.allows_rollouts => start_program(Err(error))?,
+                isolation => {
+                    images.target_refusal = isolation.as_ref().err().map(|it| format!("{it:#}"));
+                    (
+                        Channel::default(),
+                        None,
+                        isolation.ok(),
+                        serde_json::from_str(&adapter.hello)?,
+                    )
+                }
+            },
+        };
+        let mut options = build_options(&hello);
+        if hello.is_adapter() && isolation.is_some() {
+            let allows_rollouts = hello.allows_rollouts();
+            let adapter = AdapterProgram { allows_rollouts, hello: serde_json::to_string(&hello)? };
+            (options.moves_as_image, options.adapter) = (true, Some(adapter));
+        }
         let answer = hello.encode_answer(options.freeze_timeout)?;
         channel.push_event(Event::Version, hello.version as u64, &answer);
         let quotas = InputQuotas::new(&options);
         let bridge = Self {
             window: EventWindow::new(),
             has_responded: false,
+            images,
             channel,
-            child,
+            process,
+            isolation,
+            has_converged: false,
             state: ChildState::new(hello.version),
             hello,
             start_time: Instant::now(),
@@ -109,7 +157,7 @@ impl Bridge {
         if self.state.has_checkpoint() {
             return Ok(());
         }
-        let is_congested = self.channel.is_congested();
+        let (is_congested, mut is_exiting) = (self.channel.is_congested(), false);
         self.channel.consume_frames(|Frame { frame_type, id, payload }| {
             self.has_responded = true;
             if let Some(command) = Command::from_repr(frame_type) {
@@ -117,8 +165,10 @@ impl Bridge {
                     self.state.accepts_commands(),
                     "the service sent {command:?} while it was not active"
                 );
+                // The work of an adapter blocks no image.
+                let is_ignored = command == Command::SetMoveBlocker && self.hello.is_adapter();
                 // A fenced instance is inactive before its service knows.
-                if context.is_active() {
+                if context.is_active() && !is_ignored {
                     context.request_checkpoint();
                     apply_command(
                         command,
@@ -134,6 +184,10 @@ impl Bridge {
             }
             let reply = Reply::from_repr(frame_type)
                 .with_context(|| format!("the service sent unknown frame type {frame_type}"))?;
+            if reply == Reply::Exit {
+                is_exiting = true;
+                return Ok(true);
+            }
             if reply == Reply::Pong && id == 0 {
                 self.closed_streams.handle_batch_pong();
                 for client in self.window.handle_pong(context.now()) {
@@ -166,8 +220,38 @@ impl Bridge {
             }
             Ok(!self.state.has_checkpoint())
         })?;
+        if is_exiting {
+            self.channel.finish_output();
+        }
         self.send_answers();
         Ok(())
+    }
+
+    fn read_channel(&mut self, context: &mut Context, has_exited: bool) {
+        // The commands that precede an exit still count.
+        let read_result = self.channel.read_input();
+        let mut result =
+            if self.channel.is_suspended { Ok(()) } else { self.apply_frames(context) };
+        if let Some(process) = self.process.as_mut().filter(|_| has_exited) {
+            result = process.child.ensure_running().and(result);
+        }
+        if result.is_ok() && !context.is_finishing() {
+            result = read_result.map_err(|error| self.add_exit_status(error));
+        }
+        self.check_child(context, result);
+    }
+
+    fn add_exit_status(&mut self, error: anyhow::Error) -> anyhow::Error {
+        match &mut self.process {
+            Some(process) => process.child.add_exit_status(error),
+            None => error,
+        }
+    }
+
+    fn push_instance_event(&mut self, context: &Context, event: Event, activation: Activation) {
+        let mut payload = json!(context.instance());
+        payload["activation"] = json!(activation);
+        self.push_json_event(event, 0, &payload);
     }
 
     fn check_child(&mut self, context: &mut Context, result: anyhow::Result<()>) {
@@ -269,16 +353,16 @@ impl Bridge {
         if let Err(error) = self.channel.write_output()
             && self.state.lifecycle == Lifecycle::Running
         {
-            context.fail(format!("{:#}", self.child.add_exit_status(error)));
+            context.fail(format!("{:#}", self.add_exit_status(error)));
         } else if self.channel.backlog_bytes() > MAX_EVENT_BACKLOG_BYTES {
             context.fail(format!(
                 "the service left over {MAX_EVENT_BACKLOG_BYTES} bytes of events unread"
             ));
         }
         let is_blocked = self.channel.backlog_bytes() > 0;
-        if mem::replace(&mut self.has_write_interest, is_blocked) != is_blocked
-            && let Err(error) =
-                context.set_write_interest(self.channel.as_fd(), CHANNEL_KEY, is_blocked)
+        if let Ok(socket) = self.channel.get_socket()
+            && mem::replace(&mut self.has_write_interest, is_blocked) != is_blocked
+            && let Err(error) = context.set_write_interest(socket.as_fd(), CHANNEL_KEY, is_blocked)
         {
             context.fail(error);
         }
@@ -288,25 +372,23 @@ impl Bridge {
 
 impl Service for Bridge {
     fn handle_start(&mut self, context: &mut Context) -> Result {
-        self.child.register_exit(context)?;
-        Ok(context.register_io(self.channel.as_fd(), CHANNEL_KEY)?)
+        self.images.register_wakeup(context)?;
+        if let Some(process) = &self.process {
+            process.child.register_exit(context)?;
+            context.register_io(self.channel.get_socket()?.as_fd(), CHANNEL_KEY)?;
+        }
+        Ok(())
     }
 
     fn handle_io(&mut self, context: &mut Context, key: u32) {
-        // The commands that precede an exit still count.
-        let read_result = self.channel.read_input();
-        let mut result = self.apply_frames(context);
-        if key == EXIT_KEY {
-            result = self.child.ensure_running().and(result);
+        match key {
+            WAKE_KEY => self.handle_wakeup(context).unwrap_or_else(|error| context.fail(error)),
+            _ => self.read_channel(context, key == EXIT_KEY),
         }
-        if result.is_ok() && !context.is_finishing() {
-            result = read_result.map_err(|error| self.child.add_exit_status(error));
-        }
-        self.check_child(context, result);
     }
 
     fn get_reply_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.channel.as_fd())
+        self.channel.get_socket().ok().map(AsFd::as_fd)
     }
 
     fn poll_health(&mut self, context: &mut Context) -> Poll<()> {
@@ -331,14 +413,18 @@ impl Service for Bridge {
         }
         self.send_batch_ping(context, true);
         self.flush_events(context);
-        self.child.reap_orphans(context.now());
+        if let Some(process) = &mut self.process {
+            process.child.reap_orphans(context.now());
+        }
     }
 
     fn handle_activate(&mut self, context: &mut Context, activation: Activation) {
         self.follow_finish(context);
-        let mut payload = json!(context.instance());
-        payload["activation"] = json!(activation);
-        self.push_json_event(Event::Activate, 0, &payload);
+        match self.activate_process(context) {
+            Ok(true) => return,
+            Ok(false) => self.push_instance_event(context, Event::Activate, activation),
+            Err(error) => return context.fail(error),
+        }
         // The `Open` of these streams has gone to an earlier process.
         for (stream, connection) in context.list_stream_connections() {
             self.channel.push_event(Event::StreamConnection, stream.0, &connection.0.to_le_bytes());
@@ -351,6 +437,9 @@ impl Service for Bridge {
     }
 
     fn handle_stop(&mut self, reason: StopReason) {
+        if !self.end_image_move() {
+            return;
+        }
         // A replica that was never activated with the state must not store a result.
         let is_finished = self.state.lifecycle != Lifecycle::Running && self.state.was_activated();
         let payload = if is_finished { json!("finished") } else { json!(reason) };
@@ -361,7 +450,9 @@ impl Service for Bridge {
         // No takeover waits for a finished service, so it gets the longer timeout.
         let reason = if is_finished { StopReason::Terminated } else { reason };
         let has_work = reason == StopReason::Terminated;
-        self.child.finish_stop(reason, if has_work { STOP_WORK_TIMEOUT } else { Duration::ZERO });
+        if let Some(Process { child, .. }) = &mut self.process {
+            child.finish_stop(reason, if has_work { STOP_WORK_TIMEOUT } else { Duration::ZERO });
+        }
     }
 
     fn handle_request(
@@ -464,30 +555,36 @@ impl Service for Bridge {
     }
 
     fn handle_timer(&mut self, _: &mut Context, key: u64) {
-        self.channel.push_event(Event::Timer, key, &[]);
+        if key != u64::from(WAKE_KEY) || !self.hello.is_adapter() {
+            self.channel.push_event(Event::Timer, key, &[]);
+        }
     }
 
     fn handle_prepare(&mut self, context: &mut Context) {
-        let mode = if context.is_move_protected() && self.hello.version == Version::V4 {
-            PROTECTED_MOVE
+        if self.hello.is_adapter() {
+            self.send_offer(context);
         } else {
-            context.is_move_forced().into()
-        };
-        self.channel.push_event(Event::Prepare, mode, &[]);
-        self.state.handle_prepare();
+            self.start_declared_transfer(context);
+        }
     }
 
     fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
-        self.poll_preparation(context)
+        self.poll_image_prepare(context).unwrap_or_else(|| self.poll_preparation(context))
     }
 
-    fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
+    fn poll_freeze(&mut self, context: &mut Context) -> Poll<Result> {
+        if let Transfer::Source(source) = &mut self.images.transfer {
+            return source.poll_freeze(context, &mut self.channel);
+        }
         let progress = self.state.poll_freeze();
         self.snapshot = ready!(self.apply_progress(progress))?;
         Poll::Ready(Ok(()))
     }
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
+        if let Transfer::Source(_) = self.images.transfer {
+            return self.encode_image_snapshot();
+        }
         let mut snapshot = mem::take(&mut self.snapshot);
         self.unhandled_events = self.answers.append_trailer(&mut snapshot)?;
         // The answers that waited for a replica's checkpoint precede the events that did.
@@ -495,7 +592,10 @@ impl Service for Bridge {
         Ok(snapshot)
     }
 
-    fn handle_abort(&mut self, _: &mut Context) {
+    fn handle_abort(&mut self, context: &mut Context) {
+        if !self.abort_image_source(context) {
+            return;
+        }
         self.channel.push_event(Event::Resume, 0, &[]);
         self.state.handle_resumption();
         self.send_answers();
@@ -514,6 +614,9 @@ impl Service for Bridge {
     }
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
+        if let Some(result) = self.restore_image_part(key, part.unwrap_or_default()) {
+            return result;
+        }
         let event = if part.is_some() { Event::Part } else { Event::PartRemoved };
         self.channel.push_event(event, key, part.unwrap_or_default());
         self.state.handle_restored_part();
@@ -521,6 +624,9 @@ impl Service for Bridge {
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
+        if let Some(result) = self.restore_image_snapshot(checkpoint) {
+            return result;
+        }
         let (snapshot, answers) = PendingAnswers::split_trailer(checkpoint)?;
         self.answers = answers;
         let request = self.state.start_restore();
@@ -529,7 +635,10 @@ impl Service for Bridge {
     }
 
     /// A part that is only in the socket is not applied, and the pause would wait behind it.
-    fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
+    fn poll_restore(&mut self, context: &mut Context) -> Poll<Result> {
+        if let Some(result) = self.poll_image_restore(context) {
+            return result;
+        }
         let progress = self.state.poll_restore();
         self.apply_progress(progress).map_ok(drop)
     }

@@ -42,10 +42,10 @@ pub(super) fn spawn_watchdog(group_id: Pid) -> Option<ChildStdin> {
 }
 
 /// Kills and reaps every descendant, whatever its group or session. Each pass adopts the next level.
-pub(super) fn kill_descendants() {
+pub(super) fn kill_descendants(spared_pids: &[Pid]) {
     loop {
         let mut pids = list_children();
-        pids.retain(|&pid| kill_process(pid, Signal::KILL).is_ok());
+        pids.retain(|&pid| !spared_pids.contains(&pid) && kill_process(pid, Signal::KILL).is_ok());
         if pids.is_empty() {
             return;
         }
@@ -62,7 +62,7 @@ pub(crate) fn is_descendant(pid: Pid) -> bool {
     std::iter::successors(read_parent(&pid), read_parent).any(|ancestor| ancestor == getpid())
 }
 
-fn list_children() -> Vec<Pid> {
+pub(super) fn list_children() -> Vec<Pid> {
     let pids: Vec<_> = match fs::read_to_string("/proc/thread-self/children") {
         Ok(list) => list.split_whitespace().filter_map(|pid| pid.parse().ok()).collect(),
         // The kernel is built without `CONFIG_PROC_CHILDREN`.

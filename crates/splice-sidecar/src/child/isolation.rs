@@ -12,26 +12,59 @@ use splice_namespace::{
 
 use super::{ChildArguments, PRIVATE_VARIABLES};
 
-/// Joins the namespaces that the agent has prepared, or else creates them. An error means that the
-/// child must share the host's.
-pub(crate) fn open_namespaces() -> Result<Namespaces> {
-    if parse_switch(env::var(SWITCH_VARIABLE).ok().as_deref())? == Some(false) {
-        bail!("{SWITCH_VARIABLE} is off");
+/// The namespaces that the agent has prepared, or without an agent the right to create some.
+pub(crate) struct NamespaceSource {
+    socket: Option<OwnedFd>,
+    is_required: bool,
+}
+
+impl NamespaceSource {
+    /// Call it before any process is started. An error means that the child must share the host's.
+    pub fn open() -> Result<Self> {
+        let switch = parse_switch(env::var(SWITCH_VARIABLE).ok().as_deref())?;
+        if switch == Some(false) {
+            bail!("{SWITCH_VARIABLE} is off");
+        }
+        if let Ok(cause) = env::var(ERROR_VARIABLE) {
+            bail!(cause);
+        }
+        let socket = match env::var(DESCRIPTOR_VARIABLE) {
+            Ok(number) => Some(
+                (number.parse().ok())
+                    .and_then(|number| take_inherited_descriptor(number).ok())
+                    .with_context(|| {
+                        format!("a wrapper has closed the inherited descriptor {number}")
+                    })?,
+            ),
+            Err(_) if env::var_os(LAUNCH_FILE_VARIABLE).is_some() => bail!(
+                "the agent has prepared none: upgrade it, or if a script runs the sidecar or adds \
+                 --forward, set {SWITCH_VARIABLE}=on in the service's environment"
+            ),
+            Err(_) => None,
+        };
+        Ok(Self { socket, is_required: switch.is_some() })
     }
-    if let Ok(cause) = env::var(ERROR_VARIABLE) {
-        bail!(cause);
+
+    /// Returns whether the service asks for namespaces, whatever its program is.
+    pub fn is_required(&self) -> bool {
+        self.is_required
     }
-    let socket = match env::var(DESCRIPTOR_VARIABLE) {
-        Ok(number) => (number.parse().ok())
-            .and_then(|number| take_inherited_descriptor(number).ok())
-            .with_context(|| format!("a wrapper has closed the inherited descriptor {number}"))?,
-        Err(_) if env::var_os(LAUNCH_FILE_VARIABLE).is_some() => bail!(
-            "the agent has prepared none: upgrade it, or if --forward is not in the service's \
-             command itself, set {SWITCH_VARIABLE}=on in the service's environment"
-        ),
-        Err(_) => prepare_namespaces(None)?.socket,
-    };
-    Namespaces::join(socket)
+
+    pub fn join(mut self) -> Result<Namespaces> {
+        Namespaces::join(match self.socket.take() {
+            Some(socket) => socket,
+            None => prepare_namespaces(None)?.socket,
+        })
+    }
+}
+
+/// Ends the init process of unused namespaces. The inherited descriptor itself stays open.
+impl Drop for NamespaceSource {
+    fn drop(&mut self) {
+        if let Some(socket) = &self.socket {
+            let _ = rustix::net::shutdown(socket, rustix::net::Shutdown::Both);
+        }
+    }
 }
 
 /// Returns how to start `command` with the sidecar's environment and working directory.
@@ -45,7 +78,7 @@ pub(super) fn create_spawn_options(
         Some((text, directory)) => text.replace(directory, SERVICE_DIRECTORY).into(),
         None => text,
     };
-    let hidden_names = [&PRIVATE_VARIABLES[..], &[DESCRIPTOR_VARIABLE, variable.0]].concat();
+    let hidden_names = [&PRIVATE_VARIABLES[..], &[variable.0]].concat();
     let environment = env::vars_os()
         .filter(|(name, _)| !hidden_names.iter().any(|hidden| name == hidden))
         .map(|(name, value)| (name, translate(value)))

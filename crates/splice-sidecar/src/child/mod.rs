@@ -6,6 +6,7 @@ mod paths;
 
 use std::{
     env,
+    ffi::OsStr,
     os::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::process::ExitStatusExt,
@@ -17,7 +18,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 pub(crate) use descendants::is_descendant;
-pub(crate) use isolation::{create_program_options, open_namespaces};
+pub(crate) use isolation::{NamespaceSource, create_program_options};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
@@ -26,7 +27,7 @@ use rustix::{
         test_kill_process_group, wait,
     },
 };
-use splice_namespace::{NamespaceProcess, Namespaces, SpawnOptions};
+use splice_namespace::{DESCRIPTOR_VARIABLE, NamespaceProcess, Namespaces, SpawnOptions};
 use splice_sdk::{Context, StopReason};
 
 /// The key of `handle_io` that reports the child's exit.
@@ -34,7 +35,8 @@ pub(crate) const EXIT_KEY: u32 = u32::MAX;
 
 const LAUNCH_FILE_VARIABLE: &str = "SPLICE_LAUNCH_FILE";
 /// The child gets no access to the instance's identity.
-const PRIVATE_VARIABLES: [&str; 2] = [LAUNCH_FILE_VARIABLE, "SPLICE_JOIN_TOKEN"];
+const PRIVATE_VARIABLES: [&str; 3] =
+    [LAUNCH_FILE_VARIABLE, "SPLICE_JOIN_TOKEN", DESCRIPTOR_VARIABLE];
 const DEFAULT_START_TIMEOUT_MS: u64 = 30_000;
 const DEFAULT_EXIT_TIMEOUT_MS: u64 = 5_000;
 /// A takeover waits for a fenced instance to stop, so its child gets less time.
@@ -90,24 +92,36 @@ pub(crate) struct Child {
 
 /// What ends the child's descendants, also if the sidecar is killed.
 enum Supervision {
-    Watchdog { _input: Option<ChildStdin> },
+    Watchdog {
+        _input: Option<ChildStdin>,
+        /// The sidecar's own processes, which are not the child's descendants.
+        spared_pids: Vec<Pid>,
+    },
     Init(Rc<Namespaces>, NamespaceProcess),
 }
 
 impl Child {
-    /// Starts the command with one more environment variable.
-    pub fn spawn(arguments: ChildArguments, name: &str, value: &str) -> Result<Self> {
+    /// Starts the command with further environment variables.
+    pub fn spawn(
+        arguments: ChildArguments,
+        variables: &[(&str, impl AsRef<OsStr>)],
+    ) -> Result<Self> {
         let (program, rest) = arguments.command.split_first().context("COMMAND is empty")?;
         let mut command = Command::new(program);
         for variable in PRIVATE_VARIABLES {
             command.env_remove(variable);
         }
-        let pid = descendants::spawn_group_leader(command.args(rest).env(name, value))
-            .with_context(|| format!("cannot run {program:?}"))?;
+        let pid = descendants::spawn_group_leader(
+            command.args(rest).envs(variables.iter().map(|(name, value)| (name, value))),
+        )
+        .with_context(|| format!("cannot run {program:?}"))?;
         Self::new(
             arguments,
             pid,
-            Supervision::Watchdog { _input: descendants::spawn_watchdog(pid) },
+            Supervision::Watchdog {
+                _input: descendants::spawn_watchdog(pid),
+                spared_pids: Vec::new(),
+            },
         )
     }
 
@@ -163,6 +177,16 @@ impl Child {
 
     pub fn pid(&self) -> i32 {
         self.pid.as_raw_nonzero().get()
+    }
+
+    /// Runs `action`, whose processes then survive the end of this child.
+    pub fn spare_new_processes<T>(&mut self, action: impl FnOnce() -> T) -> T {
+        let (previous_pids, result) = (descendants::list_children(), action());
+        if let Supervision::Watchdog { spared_pids, .. } = &mut self.supervision {
+            *spared_pids = descendants::list_children();
+            spared_pids.retain(|pid| !previous_pids.contains(pid));
+        }
+        result
     }
 
     /// Repeats `attempt` until it gives a value. `action` says what the child is expected to do.
@@ -271,7 +295,7 @@ impl Child {
             }
         }
         match &self.supervision {
-            Supervision::Watchdog { .. } => descendants::kill_descendants(),
+            Supervision::Watchdog { spared_pids, .. } => descendants::kill_descendants(spared_pids),
             Supervision::Init(namespaces, _) => namespaces.kill_processes(),
         }
     }

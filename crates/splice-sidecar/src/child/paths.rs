@@ -14,11 +14,11 @@ const TEMPORARY_DIRECTORIES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 pub(crate) struct PathArguments {
     /// Every host has the same files at or below this path, as on a network file system. COMMAND
     /// may write them and still move. It may be repeated.
-    #[arg(long = "shared-path", value_name = "PATH", requires = "forward", value_parser = parse_path)]
+    #[arg(long = "shared-path", value_name = "PATH", value_parser = parse_path)]
     shared_paths: Vec<PathBuf>,
     /// What COMMAND writes at or below this path, such as logs, may stay behind when it moves. It
     /// may be repeated.
-    #[arg(long = "disposable-path", value_name = "PATH", requires = "forward", value_parser = parse_path)]
+    #[arg(long = "disposable-path", value_name = "PATH", value_parser = parse_path)]
     disposable_paths: Vec<PathBuf>,
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
-use splice_api::{LAUNCH_FILE_VARIABLE, LaunchFile, Scheme};
+use splice_api::{AdapterProgram, LAUNCH_FILE_VARIABLE, LaunchFile, Scheme};
 use splice_http::{ClientOrigin, RequestRewriter};
 use splice_sdk::ClientInfo;
 
@@ -26,8 +26,8 @@ pub(crate) struct ForwardArguments {
     trusted_proxies: Vec<IpNet>,
     /// Offer another TCP port of COMMAND, such as one for metrics, at this address of the holder's
     /// host. It may be repeated.
-    #[arg(long = "expose", value_name = "HOST:PORT", requires = "forward", value_parser = resolve_address)]
-    pub(super) exposed_addresses: Vec<SocketAddr>,
+    #[arg(long = "expose", value_name = "HOST:PORT", value_parser = resolve_address)]
+    pub exposed_addresses: Vec<SocketAddr>,
 }
 
 impl ForwardArguments {
@@ -49,12 +49,14 @@ impl ForwardArguments {
 }
 
 /// What is known before the instance has joined its cluster.
-pub(super) struct LaunchDetails {
+pub(crate) struct LaunchDetails {
     /// `None` for a standby, which learns that only later.
     pub is_move_target: Option<bool>,
     /// Gateways reach the instance on loopback, so they run on its machine.
     pub is_single_machine: bool,
     pub control_addresses: Vec<SocketAddr>,
+    /// Set if the instance continues the image of a program under an adapter.
+    pub adapter: Option<AdapterProgram>,
 }
 
 impl LaunchDetails {
@@ -66,13 +68,19 @@ impl LaunchDetails {
         {
             let is_single_machine = launch.placement.private_address.ip().is_loopback();
             let is_move_target = Some(launch.is_move_target);
-            return Self { is_move_target, is_single_machine, control_addresses };
+            return Self {
+                is_move_target,
+                is_single_machine,
+                control_addresses,
+                adapter: launch.adapter,
+            };
         }
         let address = env::var("SPLICE_PRIVATE_ADDRESS").ok().and_then(|it| it.parse().ok());
         Self {
             is_move_target: address.is_none().then_some(false),
             is_single_machine: address.is_some_and(|it: SocketAddr| it.ip().is_loopback()),
             control_addresses: Vec::new(),
+            adapter: None,
         }
     }
 }

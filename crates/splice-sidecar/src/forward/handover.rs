@@ -6,11 +6,13 @@ use splice_image::check_host_support;
 use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
-    Forwarder, RelayTable,
+    Forwarder,
     connector::Connector,
     server::{Isolation, Server},
 };
-use crate::image::{Header, MoveSource, MoveTarget, RefusalMonitor, RestoredServer, WAKE_KEY};
+use crate::image::{
+    Header, MoveSource, MoveTarget, RefusalMonitor, Relays, RestoredServer, WAKE_KEY,
+};
 
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -94,7 +96,7 @@ impl Forwarder {
     pub(super) fn poll_source(
         &mut self,
         context: &mut Context,
-        poll: fn(&mut MoveSource, &mut Context, &mut RelayTable) -> Poll<Result>,
+        poll: fn(&mut MoveSource, &mut Context, &mut dyn Relays) -> Poll<Result>,
     ) -> Poll<Result> {
         if let Some(Ok(source)) = &mut self.source {
             return poll(source, context, &mut self.relays);

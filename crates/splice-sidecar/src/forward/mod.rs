@@ -21,19 +21,18 @@ use splice_sdk::{Activation, CloseReason, Context, Options, Service, StopReason,
 
 pub(crate) use self::{
     addresses::{Client, is_reserved_address, select_addresses},
-    arguments::ForwardArguments,
+    arguments::{ForwardArguments, LaunchDetails},
     connector::open_namespace_socket,
-    relays::RelayTable,
+    server::Isolation,
 };
 use self::{
-    arguments::LaunchDetails,
     connection::{ConnectionState, configure_socket},
     relay::Relay,
-    relays::reset_stream,
-    server::{Isolation, Server},
+    relays::{RelayTable, reset_stream},
+    server::Server,
 };
 use crate::{
-    child::{ChildArguments, EXIT_KEY},
+    child::{ChildArguments, EXIT_KEY, NamespaceSource},
     image::{MoveSource, MoveTarget, RefusalMonitor, WAKE_KEY, Wakeup},
 };
 
@@ -86,7 +85,7 @@ impl Forwarder {
             relays: RelayTable::new(!is_first),
             server: None,
             monitor: None,
-            isolation: Isolation::create(),
+            isolation: NamespaceSource::open().and_then(Isolation::create),
             is_starting: false,
             unchecked_keys: Vec::new(),
             max_relay_count: descriptor_limit - reserved_count.min(descriptor_limit / 2),

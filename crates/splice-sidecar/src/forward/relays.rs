@@ -17,6 +17,7 @@ use super::{
     connection::{ConnectionState, configure_socket},
     relay::Relay,
 };
+use crate::image::Relays;
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
@@ -89,16 +90,6 @@ impl RelayTable {
         self.keys_by_stream.clear();
     }
 
-    /// Stops all use of the sockets, and returns them.
-    pub fn suspend_relays(&mut self) -> Vec<RelayedSocket> {
-        self.is_suspended = true;
-        let suspend_relay = |(_, relay): (_, &mut Relay)| {
-            let key = relay.settle_handshake()?;
-            Some(RelayedSocket { key, fd: relay.connection().socket()?.as_raw_fd() })
-        };
-        self.relays.iter_mut().filter_map(suspend_relay).collect()
-    }
-
     /// Returns the keys of the relays that have work. Their events were ignored meanwhile.
     pub(super) fn resume_relays(&mut self) -> Vec<usize> {
         self.is_suspended = false;
@@ -120,7 +111,22 @@ impl RelayTable {
         busy_keys
     }
 
-    pub fn detach_connections(&mut self, connections: Vec<DetachedConnection>) {
+    pub fn encode_relays(&self) -> Result<Vec<u8>> {
+        Ok(postcard::to_vec(&Vec::from_iter(self.relays.iter().map(|(_, relay)| relay)))?)
+    }
+}
+
+impl Relays for RelayTable {
+    fn suspend_relays(&mut self) -> Vec<RelayedSocket> {
+        self.is_suspended = true;
+        let suspend_relay = |(_, relay): (_, &mut Relay)| {
+            let key = relay.settle_handshake()?;
+            Some(RelayedSocket { key, fd: relay.connection().socket()?.as_raw_fd() })
+        };
+        self.relays.iter_mut().filter_map(suspend_relay).collect()
+    }
+
+    fn detach_connections(&mut self, connections: Vec<DetachedConnection>) {
         let mut connections: FxHashMap<_, _> = (connections.into_iter())
             .map(|it| match it {
                 DetachedConnection::Unaccepted { key, .. }
@@ -136,12 +142,8 @@ impl RelayTable {
         }
     }
 
-    pub fn encode_relays(&self) -> Result<Vec<u8>> {
-        Ok(postcard::to_vec(&Vec::from_iter(self.relays.iter().map(|(_, relay)| relay)))?)
-    }
-
     /// Registers a socket of the skeleton, so that the pause need not.
-    pub fn add_placeholder(
+    fn add_placeholder(
         &mut self,
         context: &mut Context,
         connection_key: ConnectionKey,
@@ -156,14 +158,13 @@ impl RelayTable {
         Ok(())
     }
 
-    pub fn remove_placeholder(&mut self, connection_key: ConnectionKey) {
+    fn remove_placeholder(&mut self, connection_key: ConnectionKey) {
         if let Some(key) = self.placeholder_keys.remove(&connection_key) {
             self.relays.remove(key);
         }
     }
 
-    /// Gives the relays of [`Self::encode_relays`] their new sockets, and refills those.
-    pub fn restore_relays(&mut self, snapshot: &[u8], queues: Vec<ConnectionQueues>) -> Result<()> {
+    fn restore_relays(&mut self, snapshot: &[u8], queues: Vec<ConnectionQueues>) -> Result<()> {
         let relays: Vec<Relay> = postcard::from_bytes(snapshot)?;
         let mut queues: FxHashMap<_, _> = queues.into_iter().map(|it| (it.key, it)).collect();
         self.keys_by_stream.reserve(relays.len());

@@ -12,7 +12,7 @@ use splice_namespace::Namespaces;
 
 use super::connector::Connector;
 use crate::{
-    child::{Child, ChildArguments, create_program_options, open_namespaces},
+    child::{Child, ChildArguments, NamespaceSource, create_program_options},
     network::HostRelay,
 };
 
@@ -23,9 +23,25 @@ pub(crate) struct Isolation {
 }
 
 impl Isolation {
-    pub(super) fn create() -> Result<Self> {
-        let namespaces = Rc::new(open_namespaces()?);
+    pub fn create(source: NamespaceSource) -> Result<Self> {
+        let namespaces = Rc::new(source.join()?);
         Ok(Self { host_relay: HostRelay::start(namespaces.sockets())?, namespaces })
+    }
+
+    /// Starts the child with one more environment variable. Also returns its handle for the image
+    /// engine, if the host supports that.
+    pub fn spawn_child(
+        &self,
+        arguments: ChildArguments,
+        variable: (&str, &str),
+    ) -> Result<(Child, Option<Program>)> {
+        let namespaces = self.namespaces.clone();
+        let prepare_program =
+            |()| Program::prepare(create_program_options(&namespaces, &arguments));
+        let (program, channel) =
+            check_host_support().ok().map(prepare_program).transpose()?.unzip();
+        let channel = channel.as_ref().map(AsFd::as_fd);
+        Ok((Child::spawn_in_namespaces(arguments, variable, namespaces, channel)?, program))
     }
 }
 
@@ -52,17 +68,12 @@ impl Server {
         for argument in &mut arguments.command {
             *argument = argument.replace("{port}", &port);
         }
-        let Some(Isolation { namespaces, .. }) = isolation else {
-            let child = Child::spawn(arguments, "PORT", &port)?;
+        let Some(isolation @ Isolation { namespaces, .. }) = isolation else {
+            let child = Child::spawn(arguments, &[("PORT", &port)])?;
             let connector = Connector::for_host(address, child.pid(), control_addresses);
             return Ok(Self { child, program: None, connector });
         };
-        let prepare_program = |()| Program::prepare(create_program_options(namespaces, &arguments));
-        let (program, channel) =
-            check_host_support().ok().map(prepare_program).transpose()?.unzip();
-        let channel = channel.as_ref().map(AsFd::as_fd);
-        let child =
-            Child::spawn_in_namespaces(arguments, ("PORT", &port), namespaces.clone(), channel)?;
+        let (child, program) = isolation.spawn_child(arguments, ("PORT", &port))?;
         Ok(Self {
             child,
             program,

@@ -16,7 +16,9 @@ use std::{
 
 use rustix::event::{EventfdFlags, eventfd};
 use serde::{Deserialize, Serialize};
-use splice_image::{ImageError, Waker};
+use splice_image::{
+    ConnectionKey, ConnectionQueues, DetachedConnection, ImageError, RelayedSocket, Waker,
+};
 use splice_sdk::{Context, MoveRefusal};
 
 pub(crate) use self::{
@@ -40,6 +42,27 @@ pub(crate) struct Header {
     pub address: SocketAddr,
     /// The command that started the server, before `{port}` was replaced.
     pub command: Vec<String>,
+}
+
+/// The sidecar's ends of its TCP connections with the child.
+pub(crate) trait Relays {
+    /// Stops all use of the sockets, and returns them.
+    fn suspend_relays(&mut self) -> Vec<RelayedSocket>;
+    fn detach_connections(&mut self, connections: Vec<DetachedConnection>);
+    /// Takes a socket of the skeleton.
+    fn add_placeholder(
+        &mut self,
+        context: &mut Context,
+        key: ConnectionKey,
+        socket: OwnedFd,
+    ) -> io::Result<()>;
+    fn remove_placeholder(&mut self, key: ConnectionKey);
+    /// Gives the relays of `snapshot` their new sockets, and refills those.
+    fn restore_relays(
+        &mut self,
+        snapshot: &[u8],
+        queues: Vec<ConnectionQueues>,
+    ) -> anyhow::Result<()>;
 }
 
 /// Lets other threads make the event loop take a turn.

@@ -10,10 +10,10 @@ use splice_image::{ImageError, ImageSource, Program, SourceEvent, Waker};
 use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
-    FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, WAKE_KEY, convert_error,
+    FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, Relays, WAKE_KEY, convert_error,
     monitor::{DIRECT_CONNECTION_TIMEOUT, describe_peers},
 };
-use crate::{forward::RelayTable, network::DirectConnections};
+use crate::network::DirectConnections;
 
 /// The engine's records wait while this much waits for the network.
 const MAX_BACKLOG_BYTES: usize = 512 << 10;
@@ -63,7 +63,7 @@ impl MoveSource {
     }
 
     /// Copies rounds until the engine has converged and no direct connection is open.
-    pub fn poll_prepare(&mut self, context: &mut Context, relays: &mut RelayTable) -> Poll<Result> {
+    pub fn poll_prepare(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Poll<Result> {
         self.handle_events(context, relays)?;
         match self.step {
             Step::RoundEnded { should_freeze } => {
@@ -90,7 +90,7 @@ impl MoveSource {
         Poll::Pending
     }
 
-    pub fn poll_freeze(&mut self, context: &mut Context, relays: &mut RelayTable) -> Poll<Result> {
+    pub fn poll_freeze(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Poll<Result> {
         if self.step == Step::Converged {
             self.step = Step::Freezing;
             self.engine.freeze(relays.suspend_relays());
@@ -100,7 +100,7 @@ impl MoveSource {
     }
 
     /// Returns once the program runs, and the relays may use their sockets.
-    pub fn abort(mut self, relays: &mut RelayTable) {
+    pub fn abort(mut self, relays: &mut dyn Relays) {
         self.engine.thaw();
         let has_suspended_relays = self.is_paused();
         while has_suspended_relays && self.step != Step::Resumed {
@@ -128,7 +128,7 @@ impl MoveSource {
         matches!(self.step, Step::Freezing | Step::Frozen)
     }
 
-    fn handle_events(&mut self, context: &mut Context, relays: &mut RelayTable) -> Result {
+    fn handle_events(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Result {
         let had_space = context.copy_backlog_bytes() < MAX_BACKLOG_BYTES;
         while context.copy_backlog_bytes() < MAX_BACKLOG_BYTES {
             match self.engine.poll_event() {

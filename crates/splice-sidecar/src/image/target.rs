@@ -7,11 +7,8 @@ use splice_image::{ConnectionQueues, ImageTarget, Program, TargetEvent, Waker};
 use splice_namespace::Namespaces;
 use splice_sdk::{Context, MoveRefusal, Result};
 
-use super::{FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, convert_error};
-use crate::{
-    child::{Child, ChildArguments, create_program_options},
-    forward::RelayTable,
-};
+use super::{FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, Relays, convert_error};
+use crate::child::{Child, ChildArguments, create_program_options};
 
 pub(crate) struct MoveTarget {
     /// It is dropped first, and kills the skeleton unless that was activated.
@@ -54,7 +51,7 @@ impl MoveTarget {
         };
         // Control refuses that too, but it does not know the command of a standby.
         if header.command != arguments.command {
-            let cause = "the target has another command, and an unmodified server cannot hand its \
+            let cause = "the target has another command, and a process image cannot hand its \
                          clients to another program";
             return Err(MoveRefusal(cause.into()).into());
         }
@@ -91,7 +88,7 @@ impl MoveTarget {
     pub fn poll_restore(
         &mut self,
         context: &mut Context,
-        relays: &mut RelayTable,
+        relays: &mut dyn Relays,
     ) -> Poll<Result<Option<RestoredServer>>> {
         let is_applied = self.engine.get_backlog_bytes() == 0;
         self.handle_events(context, relays)?;
@@ -115,7 +112,7 @@ impl MoveTarget {
     }
 
     /// An error after [`Self::activate`] means that the server is lost.
-    pub fn handle_events(&mut self, context: &mut Context, relays: &mut RelayTable) -> Result {
+    pub fn handle_events(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Result {
         while let Some(event) = self.engine.poll_event() {
             match event {
                 TargetEvent::Spawn { pid, clock_offsets, channel } => {
