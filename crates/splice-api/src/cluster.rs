@@ -70,6 +70,9 @@ pub struct Status {
     pub members: Vec<Member>,
     pub gateways: Vec<Gateway>,
     pub hosts: Vec<Host>,
+    /// Ordered by name. A node without a `failure_domain` is in none.
+    #[serde(default)]
+    pub zones: Vec<crate::Zone>,
     pub service_count: u32,
     pub unavailable_service_count: u32,
     /// The part of `unavailable_service_count` that waits only for an orchestrator's instance.
@@ -126,6 +129,9 @@ pub struct Member {
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub address: SocketAddr,
     pub is_voter: bool,
+    /// `None` also if the node has not answered yet.
+    #[serde(default)]
+    pub failure_domain: Option<String>,
     /// Log entries by which it trails the leader, if known.
     pub log_lag: Option<u64>,
     /// It answers the leader.

@@ -60,6 +60,8 @@ pub struct AgentHeartbeat {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Host {
     pub name: String,
+    #[serde(default)]
+    pub failure_domain: Option<String>,
     pub pool: AddressPool,
     pub is_live: bool,
     /// A cordoned host gets no new instances.
@@ -167,6 +169,8 @@ pub struct PacedDrain {
 pub struct Gateway {
     pub name: String,
     pub group: String,
+    #[serde(default)]
+    pub failure_domain: Option<String>,
     pub incarnation: Incarnation,
     pub is_live: bool,
     pub is_draining: bool,

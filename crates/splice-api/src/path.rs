@@ -87,6 +87,11 @@ pub const HOST_CORDON: &str = "/v1/hosts/{name}/cordon";
 /// POST `EvacuateRequest`: `OperationPlan`. Cordons the host too.
 pub const HOST_EVACUATE: &str = "/v1/hosts/{name}/evacuate";
 
+/// GET: `Vec<Zone>`.
+pub const ZONES: &str = "/v1/zones";
+/// POST: `Committed`. The operator asserts that every host and gateway of the silent zone is off.
+pub const ZONE_POWER_OFF: &str = "/v1/zones/{name}/power-off";
+
 /// GET: `Vec<Gateway>`.
 pub const GATEWAYS: &str = "/v1/gateways";
 /// DELETE with `ForceQuery`: `Committed`. The operator asserts that its process has exited.

@@ -31,6 +31,8 @@ pub enum ProblemKind {
     QuorumMargin,
     /// A restore would stop live instances, and waits for the operator.
     RestoreBlocked,
+    /// Nothing hears any node of a failure domain.
+    ZoneSilent,
     ControlNodeSilent,
     GatewaySilent,
     HostSilent,
@@ -56,6 +58,8 @@ pub enum ProblemKind {
     AddressReused,
     /// The only control node has another one in `control_addresses`, and waits for it after a reboot.
     ControlNodeNotMember,
+    /// The loss of one failure domain would end the quorum, or take both copies of a service.
+    SingleZone,
     /// A kind that a later release has added.
     #[serde(other)]
     Other,

@@ -23,6 +23,8 @@ pub struct Config {
     /// The control nodes to ask for admission when the data directory is empty. After a reboot, a
     /// node whose disk has no other member waits for all of them.
     pub control_addresses: ControlAddresses,
+    /// The node's rack or zone, in the names that agents and gateways use.
+    pub failure_domain: Option<String>,
     /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_address: Option<SocketAddr>,
     pub data_directory: PathBuf,
@@ -48,6 +50,7 @@ impl Default for Config {
             listen_address: ([127, 0, 0, 1], 7400).into(),
             advertised_address: None,
             control_addresses: ControlAddresses::default(),
+            failure_domain: None,
             metrics_address: None,
             data_directory: "data".into(),
             mark_directory: "/dev/shm".into(),
@@ -114,6 +117,9 @@ impl Config {
             self.mark_directory,
             self.data_directory
         );
+        if let Some(name) = &self.failure_domain {
+            splice_api::validate_name("failure_domain", name)?;
+        }
         if let Some(message) = self.scheduler.find_invalid_setting() {
             bail!(message);
         }

@@ -87,7 +87,8 @@ pub async fn run_node(
             &certificates.credentials,
             config.listen_address.ip(),
             raft_runtime.clone(),
-        ),
+        )
+        .with_failure_domain(config.failure_domain.clone()),
         instance_certificates: Default::default(),
         metrics: Metrics::default(),
         feeds: Feeds::default(),

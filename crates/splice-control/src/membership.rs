@@ -36,7 +36,11 @@ impl Consensus {
             is_live: self.is_member_live(member_id),
             release: match member_id == *self.raft.node_id() {
                 true => Some(Release::get_current()),
-                false => self.connector.get_release(peer.address),
+                false => self.connector.get_description(peer.address).release,
+            },
+            failure_domain: match member_id == *self.raft.node_id() {
+                true => self.connector.failure_domain.clone(),
+                false => self.connector.get_description(peer.address).failure_domain,
             },
             is_voter: membership.voter_ids().any(|id| id == member_id),
             log_lag: get_matched_index(&metrics, member_id)

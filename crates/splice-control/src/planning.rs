@@ -6,7 +6,6 @@ use futures_util::{StreamExt, future::join3, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use splice_api::ApiError;
 use splice_map::{Command, Decision, MIN_CLOCK_STEP_MS, RecoveryStep, Scheduler, SchedulerConfig};
-use splice_proto::id::InstanceId;
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
@@ -17,9 +16,6 @@ use crate::{
 const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(1);
 const ACTOR: &str = "scheduler";
-
-/// A host for the fence command, with the instances whose exit its power-off proves.
-type PowerOff = (String, Vec<InstanceId>);
 
 /// A map that lacks more log entries is still being replayed, so its gateways may be long gone.
 const MAX_CURRENT_MAP_LAG: u64 = 64;
@@ -40,7 +36,7 @@ impl Consensus {
             let config = &configs.borrow_and_update().clone();
             self.replace_scheduler(config).await;
             let (sender, receiver) = mpsc::unbounded_channel();
-            let power_offs = self.power_off_hosts(config, receiver);
+            let power_offs = self.run_power_offs(config, receiver);
             tokio::select! {
                 _ = join3(self.plan_continuously(config, sender), power_offs, self.upgrade_format()) => {}
                 _ = configs.changed() => {}
@@ -98,7 +94,7 @@ impl Consensus {
     async fn plan_continuously(
         &self,
         config: &SchedulerConfig,
-        power_offs: mpsc::UnboundedSender<PowerOff>,
+        power_offs: mpsc::UnboundedSender<RecoveryStep>,
     ) {
         // This applies the entries of earlier terms, and completes an interrupted member change.
         while self.lock_membership().await.is_err() {
@@ -109,7 +105,7 @@ impl Consensus {
             let pause = sleep(MIN_PLANNING_INTERVAL);
             let result = async {
                 self.follow_wall_clock(config).await?;
-                self.commit_plan(&power_offs).await
+                self.commit_plan(config, &power_offs).await
             };
             if let Err(error) = result.await {
                 tracing::debug!(%error, "cannot commit the scheduler's decisions");
@@ -125,11 +121,15 @@ impl Consensus {
 
     async fn commit_plan(
         &self,
-        power_offs: &mpsc::UnboundedSender<PowerOff>,
+        config: &SchedulerConfig,
+        power_offs: &mpsc::UnboundedSender<RecoveryStep>,
     ) -> Result<(), ApiError> {
         let clock = &self.leader_state.clock;
         let (now_ms, commands) = {
             let mut scheduler = self.lock_scheduler().await?;
+            if !config.zone_fence_command.is_empty() {
+                scheduler.record_members(&self.list_members());
+            }
             let map = self.replica.map.read().await;
             let now_ms = clock.get_time_ms();
             (now_ms, scheduler.plan(&map, now_ms))
@@ -137,7 +137,7 @@ impl Consensus {
         if commands.is_empty() {
             return Ok(());
         }
-        let hosts: Vec<_> = commands.iter().filter_map(get_power_off_host).collect();
+        let starts: Vec<_> = commands.iter().filter_map(get_power_off_start).collect();
         let version = self.get_format_version().await?;
         let proposals: Vec<_> = (commands.into_iter())
             .filter_map(|command| command.restrict_to_version(version).ok())
@@ -147,46 +147,57 @@ impl Consensus {
             .collect();
         let results = self.raft.client_write_many(proposals, Default::default()).await;
         results.map_err(build_internal_error)?.count().await;
-        for host in hosts {
-            if let Some(instance_ids) = self.replica.map.read().await.get_power_off(&host, now_ms) {
-                power_offs.send((host, instance_ids)).map_err(build_internal_error)?;
+        for start in starts {
+            if let Some(step) = self.replica.map.read().await.prepare_confirmation(&start, now_ms) {
+                power_offs.send(step).map_err(build_internal_error)?;
             }
         }
         Ok(())
     }
 
-    async fn power_off_hosts(
+    async fn run_power_offs(
         &self,
         config: &SchedulerConfig,
-        mut requests: mpsc::UnboundedReceiver<PowerOff>,
+        mut requests: mpsc::UnboundedReceiver<RecoveryStep>,
     ) {
         let mut running = FuturesUnordered::new();
         loop {
             tokio::select! {
-                Some(request) = requests.recv() => running.push(self.power_off_host(config, request)),
+                Some(request) = requests.recv() => running.push(self.run_power_off(config, request)),
                 Some(()) = running.next() => {}
                 else => return,
             }
         }
     }
 
-    async fn power_off_host(&self, config: &SchedulerConfig, (host, instance_ids): PowerOff) {
-        tracing::warn!(host, "running fence_command");
-        if let Err(error) = run_fence_command(config, &host).await {
-            return tracing::error!(host, "fence_command confirmed no power-off: {error:#}");
+    /// Runs the fence command that `confirmation` is for, and commits that if it confirms.
+    async fn run_power_off(&self, config: &SchedulerConfig, confirmation: RecoveryStep) {
+        let (key, command, target) = match &confirmation {
+            RecoveryStep::ConfirmPowerOff { host, .. } => {
+                ("fence_command", &config.fence_command, host)
+            }
+            RecoveryStep::ConfirmZonePowerOff { zone, .. } => {
+                ("zone_fence_command", &config.zone_fence_command, zone)
+            }
+            _ => return,
+        };
+        tracing::warn!(name = target, "running {key}");
+        if let Err(error) =
+            run_fence_command(command, target, config.fence_command_timeout_ms).await
+        {
+            return tracing::error!(name = target, "{key} confirmed no power-off: {error:#}");
         }
-        let step = RecoveryStep::ConfirmPowerOff { host, instance_ids };
-        if let Err(error) = self.commit_command(ACTOR.into(), None, step.into()).await {
+        if let Err(error) = self.commit_command(ACTOR.into(), None, confirmation.into()).await {
             tracing::warn!(%error, "cannot commit a confirmed power-off");
         }
     }
 }
 
-fn get_power_off_host(command: &Command) -> Option<String> {
+fn get_power_off_start(command: &Command) -> Option<RecoveryStep> {
     match command {
-        Command::Schedule(Decision::Recover(RecoveryStep::BeginPowerOff { host })) => {
-            Some(host.clone())
-        }
+        Command::Schedule(Decision::Recover(
+            step @ (RecoveryStep::BeginPowerOff { .. } | RecoveryStep::BeginZonePowerOff { .. }),
+        )) => Some(step.clone()),
         _ => None,
     }
 }

@@ -124,9 +124,10 @@ pub fn format_members(members: Vec<Member>) -> String {
             format_optional(member.log_lag),
             state,
             format_optional(member.release),
+            format_optional(member.failure_domain),
         ]
     });
-    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG", "STATE", "RELEASE"], rows)
+    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG", "STATE", "RELEASE", "ZONE"], rows)
 }
 
 /// The API accepts the removal of an unknown name so that a retry succeeds, which would hide a typo.

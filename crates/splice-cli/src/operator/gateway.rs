@@ -92,6 +92,7 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
         "LINKS",
         "BUFFER BUDGET",
         "RELEASE",
+        "ZONE",
     ];
     let rows = gateways.iter().map(|gateway| {
         let load = gateway.load.as_ref();
@@ -109,6 +110,7 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
                     .map(|(used, limit)| format!("{} of {}", HumanBytes(used), HumanBytes(limit))),
             ),
             format_optional(load.and_then(|load| load.release)),
+            format_optional(gateway.failure_domain.as_ref()),
         ]
     });
     format_table(header, rows)
@@ -121,21 +123,7 @@ async fn drain_gateways(session: &Session, arguments: DrainArguments) -> Result<
         gateways.push(get_gateway(session, name).await?);
     }
     if !dry_run {
-        // All stop accepting before the first close, so that no client reconnects to one of them.
-        let is_needed = |it: &&Gateway| close_over.is_none() || !it.is_draining;
-        let accepting = gateways.iter().filter(is_needed).map(|gateway| &gateway.name);
-        let mut changes = start_drains(session, accepting, None).await?;
-        if close_over.is_some() {
-            for (name, committed) in changes {
-                wait_for_gateway(session, name, committed, false).await?;
-            }
-            changes = start_drains(session, &names, close_over).await?;
-        }
-        let mut drained = Vec::new();
-        for (name, committed) in changes {
-            drained.push(wait_for_gateway(session, name, committed, !no_wait).await?);
-        }
-        gateways = drained;
+        gateways = run_drains(session, &gateways, close_over, !no_wait).await?;
     }
     let format_line = |gateway: &Gateway| {
         let (name, count) = (&gateway.name, count_connections(gateway));
@@ -153,6 +141,30 @@ async fn drain_gateways(session: &Session, arguments: DrainArguments) -> Result<
             .output
             .print(&gateways, |it| Vec::from_iter(it.iter().map(format_line)).join("\n")),
     }
+}
+
+/// Drains `gateways`, and returns their state. With `should_wait`, it waits until they are empty.
+pub async fn run_drains(
+    session: &Session,
+    gateways: &[Gateway],
+    close_over: Option<Duration>,
+    should_wait: bool,
+) -> Result<Vec<Gateway>> {
+    // All stop accepting before the first close, so that no client reconnects to one of them.
+    let is_needed = |it: &&Gateway| close_over.is_none() || !it.is_draining;
+    let accepting = gateways.iter().filter(is_needed).map(|gateway| &gateway.name);
+    let mut changes = start_drains(session, accepting, None).await?;
+    if close_over.is_some() {
+        for (name, committed) in changes {
+            wait_for_gateway(session, name, committed, false).await?;
+        }
+        changes = start_drains(session, gateways.iter().map(|it| &it.name), close_over).await?;
+    }
+    let mut drained = Vec::new();
+    for (name, committed) in changes {
+        drained.push(wait_for_gateway(session, name, committed, should_wait).await?);
+    }
+    Ok(drained)
 }
 
 async fn start_drains<'a>(
@@ -175,7 +187,7 @@ async fn start_drains<'a>(
 }
 
 /// Waits until a live gateway has applied `committed` and, with `should_drain`, has no connection.
-async fn wait_for_gateway(
+pub async fn wait_for_gateway(
     session: &Session,
     name: &str,
     committed: Committed,
@@ -237,7 +249,7 @@ async fn find_gateway(session: &Session, name: &str) -> Result<Option<Gateway>> 
     Ok(gateways.into_iter().find(|gateway| gateway.name == name))
 }
 
-fn count_connections(gateway: &Gateway) -> u64 {
+pub fn count_connections(gateway: &Gateway) -> u64 {
     gateway.load.as_ref().map_or(0, |load| load.connection_count)
 }
 

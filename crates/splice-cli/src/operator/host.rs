@@ -80,7 +80,7 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
             session.commit(request, format!("cordoned host {name}")).await
         }
         HostCommand::Uncordon(HostName { name }) => {
-            cancel_evacuations(session, &name).await?;
+            cancel_evacuations(session, |host| host == name).await?;
             let request = client.delete(fill_parameter(path::HOST_CORDON, &name));
             session.commit(request, format!("uncordoned host {name}")).await
         }
@@ -94,7 +94,8 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
 }
 
 pub fn format_hosts(hosts: Vec<Host>) -> String {
-    let header = ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL", "RELEASE"];
+    let header =
+        ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL", "RELEASE", "ZONE"];
     let rows = hosts.into_iter().map(|host| {
         let quarantine = host.quarantine_reason.map(|_| "quarantined");
         let restriction = host.is_cordoned.then_some("cordoned").or(quarantine);
@@ -107,15 +108,21 @@ pub fn format_hosts(hosts: Vec<Host>) -> String {
             host.free_address_count.to_string(),
             host.pool.to_string(),
             format_optional(host.load.and_then(|load| load.release)),
+            format_optional(host.failure_domain),
         ]
     });
     format_table(header, rows)
 }
 
-async fn cancel_evacuations(session: &Session, host: &str) -> Result<()> {
+/// Cancels the unfinished evacuations of the hosts that `is_selected` accepts.
+pub async fn cancel_evacuations(
+    session: &Session,
+    is_selected: impl Fn(&str) -> bool,
+) -> Result<()> {
     let operations: Vec<Operation> = session.client.get(path::OPERATIONS).send().await?;
     for operation in operations {
-        if operation.host.as_deref() == Some(host) && operation.finished_at_ms.is_none() {
+        if operation.host.as_deref().is_some_and(&is_selected) && operation.finished_at_ms.is_none()
+        {
             let cancel_path = fill_parameter(path::OPERATION_CANCEL, operation.operation_id);
             session.client.post(cancel_path).send::<Operation>().await?;
         }

@@ -24,6 +24,7 @@ mod session;
 mod status;
 mod template;
 mod top;
+mod zone;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -69,6 +70,9 @@ pub enum OperatorCommand {
     /// List, evacuate, cordon and remove hosts.
     #[command(subcommand)]
     Host(host::HostCommand),
+    /// List, evacuate and uncordon failure domains, and confirm the power-off of a lost one.
+    #[command(subcommand)]
+    Zone(zone::ZoneCommand),
     /// Issue keys to operators, viewers and matchmakers, and list and revoke any key.
     #[command(subcommand)]
     Key(key::KeyCommand),
@@ -123,6 +127,7 @@ async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result
         OperatorCommand::Moves(command) => moves::run_command(session, command).await,
         OperatorCommand::Operation(command) => operation::run_command(session, command).await,
         OperatorCommand::Host(command) => host::run_command(session, command).await,
+        OperatorCommand::Zone(command) => zone::run_command(session, command).await,
         OperatorCommand::Key(command) => key::run_command(session, command).await,
         OperatorCommand::Cluster(command) => cluster::run_command(session, command).await,
         OperatorCommand::Gateway(command) => gateway::run_command(session, command).await,

@@ -188,7 +188,7 @@ pub fn format_operation(operation: &Operation) -> String {
     text
 }
 
-fn format_dry_run(plan: &OperationPlan) -> String {
+pub fn format_dry_run(plan: &OperationPlan) -> String {
     let rows = plan.moves.iter().map(|planned| {
         [
             planned.service.clone(),

@@ -1,7 +1,7 @@
 //! `splice status`.
 
 use anyhow::Result;
-use splice_api::{Problem, Status, path};
+use splice_api::{Problem, Status, ZoneState, path};
 
 use super::{
     cluster::format_members,
@@ -14,6 +14,7 @@ use super::{
     reshuffle::format_policy,
     service::format_services,
     session::Session,
+    zone::format_zones,
 };
 
 const MAX_SECTION_ROWS: usize = 50;
@@ -26,6 +27,7 @@ fn format_status(mut status: Status) -> String {
     // The nodes that need attention must survive truncation.
     status.hosts.sort_by_key(|host| (host.is_live, !host.is_cordoned));
     status.gateways.sort_by_key(|gateway| (gateway.is_live, !gateway.is_draining));
+    status.zones.sort_by_key(|zone| zone.state == ZoneState::Live);
     status.failovers.reverse();
     [
         format!("leader: {}\nmap version: {}\n", status.leader, status.map_version),
@@ -47,6 +49,7 @@ fn format_status(mut status: Status) -> String {
         ),
         format_policy(status.reshuffle_policy) + "\n",
         format_problems(status.problems),
+        format_section(status.zones, format_zones, "zone list"),
         format_section(status.members, format_members, "member list"),
         format_section(status.gateways, format_gateways, "gateway list"),
         format_section(status.hosts, format_hosts, "host list"),

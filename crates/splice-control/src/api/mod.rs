@@ -38,6 +38,7 @@ mod rollouts;
 mod services;
 mod templates;
 mod watch;
+mod zones;
 
 pub(crate) use access::Caller;
 
@@ -112,6 +113,7 @@ fn register_endpoints() -> Registry {
             Delete HOST nodes::remove_host, "Remove a host whose instances have exited";
             Put HOST_CORDON nodes::cordon_host, "Place no new instances on a host";
             Delete HOST_CORDON nodes::uncordon_host, "Place instances on a host again";
+            Post ZONE_POWER_OFF zones::confirm_power_off, "Confirm that a silent zone is off";
             Delete GATEWAY nodes::remove_gateway, "Remove a gateway that has exited";
             Put GATEWAY_DRAIN nodes::start_drain, "Stop a gateway from accepting clients";
             Put GATEWAY_PACED_DRAIN nodes::start_paced_drain, "Drain a gateway and close its connections";
@@ -135,6 +137,7 @@ fn register_endpoints() -> Registry {
             Get OPERATION moves::get_operation, "Get an operation, or wait until it is finished";
             Get HOSTS nodes::list_hosts, "List hosts";
             Get GATEWAYS nodes::list_gateways, "List gateways";
+            Get ZONES zones::list_zones, "List failure domains";
             Get STATUS cluster::get_status, "Get the state of the cluster";
             Get AUDIT cluster::list_audit, "List recent changes and who made them";
             Get KEYS keys::list_keys, "List the keys of nodes and operators";

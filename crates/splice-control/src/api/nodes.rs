@@ -20,7 +20,7 @@ use crate::diagnostics::DiagnosticRequest;
 use crate::leader_request::{Heartbeat, LeaderRequest};
 
 /// The time in which instances say which gateways they hear.
-const LINK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const LINK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) async fn list_hosts(call: Call, _: NoBody) -> JsonResult<Vec<Host>> {
     call.call_leader(LeaderRequest::ListHosts).await

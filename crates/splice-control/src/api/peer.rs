@@ -130,6 +130,7 @@ where
 {
     post(
         move |State::<Arc<Node>>(node), Extension(caller): Extension<Caller>, body: Body| async move {
+            let failure_domain = node.connector.failure_domain.clone().unwrap_or_default();
             let result = async {
                 caller.authorize(Access::Role(Role::Control))?;
                 if let (Ok(consensus), Some(certificate)) = (node.get_consensus(), &caller.0) {
@@ -141,7 +142,8 @@ where
             };
             let response =
                 result.await.map_or_else(build_error_response, IntoResponse::into_response);
-            ([(transport::RELEASE_HEADER, env!("CARGO_PKG_VERSION"))], response)
+            let release = [(transport::RELEASE_HEADER, env!("CARGO_PKG_VERSION"))];
+            (release, [(transport::FAILURE_DOMAIN_HEADER, failure_domain)], response)
         },
     )
 }

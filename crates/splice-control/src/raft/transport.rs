@@ -38,6 +38,8 @@ const PEER_PROTOCOLS: [(&[u8], FormatVersion); 2] =
 
 /// The header of a response to a peer that names the release of its sender.
 pub(crate) const RELEASE_HEADER: &str = "splice-release";
+/// The same for its failure domain. It is empty without one.
+pub(crate) const FAILURE_DOMAIN_HEADER: &str = "splice-failure-domain";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,13 +53,21 @@ pub(crate) struct Connector {
     raft_runtime: Handle,
     /// Calls leave from the listener's IP, so that firewall rules need one address per node.
     source_ip: IpAddr,
-    releases: Releases,
+    /// That of this node.
+    pub failure_domain: Option<String>,
+    descriptions: Descriptions,
     /// The nodes whose release this one has logged as too old.
     outdated_peers: Arc<parking_lot::Mutex<HashSet<SocketAddr>>>,
 }
 
 /// What the last response from each address named.
-type Releases = Arc<parking_lot::Mutex<HashMap<SocketAddr, Option<Release>>>>;
+type Descriptions = Arc<parking_lot::Mutex<HashMap<SocketAddr, NodeDescription>>>;
+
+#[derive(Default, Clone)]
+pub(crate) struct NodeDescription {
+    pub release: Option<Release>,
+    pub failure_domain: Option<String>,
+}
 
 /// One connection to a control node, made on first use and again after a failure.
 pub(crate) struct PeerClient {
@@ -73,7 +83,7 @@ pub(crate) struct PeerConnection {
     pub format_version: FormatVersion,
     pub certificate: Arc<CertificateInfo>,
     address: SocketAddr,
-    releases: Releases,
+    descriptions: Descriptions,
 }
 
 /// Creates a socket of the family of `address`, with `TCP_NODELAY`.
@@ -108,13 +118,18 @@ impl Connector {
             tls: Arc::new(config).into(),
             raft_runtime,
             source_ip,
-            releases: Releases::default(),
+            failure_domain: None,
+            descriptions: Descriptions::default(),
             outdated_peers: Arc::default(),
         }
     }
 
-    pub fn get_release(&self, address: SocketAddr) -> Option<Release> {
-        *self.releases.lock().get(&address)?
+    pub fn with_failure_domain(self, failure_domain: Option<String>) -> Self {
+        Self { failure_domain, ..self }
+    }
+
+    pub fn get_description(&self, address: SocketAddr) -> NodeDescription {
+        self.descriptions.lock().get(&address).cloned().unwrap_or_default()
     }
 
     pub fn create_client(&self, address: SocketAddr) -> PeerClient {
@@ -153,7 +168,7 @@ impl Connector {
             format_version,
             certificate,
             address,
-            releases: self.releases.clone(),
+            descriptions: self.descriptions.clone(),
         })
     }
 }
@@ -195,9 +210,12 @@ impl PeerConnection {
         let response = self.sender.send_request(request).await;
         let (head, body) = response.map_err(io::Error::other)?.into_parts();
         let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
-        let release = head.headers.get(RELEASE_HEADER).and_then(|value| value.to_str().ok());
-        let release = release.and_then(|text| text.to_owned().try_into().ok());
-        self.releases.lock().insert(self.address, release);
+        let get_header = |name| Some(head.headers.get(name)?.to_str().ok()?.to_owned());
+        let description = NodeDescription {
+            release: get_header(RELEASE_HEADER).and_then(|text| text.try_into().ok()),
+            failure_domain: get_header(FAILURE_DOMAIN_HEADER).filter(|name| !name.is_empty()),
+        };
+        self.descriptions.lock().insert(self.address, description);
         if !head.status.is_success() {
             let text = String::from_utf8_lossy(&body);
             return Err(io::Error::other(format!("the node answered {}: {text}", head.status)));

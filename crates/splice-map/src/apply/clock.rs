@@ -34,6 +34,7 @@ impl RouteMap {
             health.power_off_at_ms.iter_mut().for_each(visit);
             health.quarantine.iter_mut().for_each(|quarantine| visit(&mut quarantine.ends_at_ms));
         }
+        self.cluster.zone_power_offs_ms.values_mut().for_each(visit);
         for service in self.services.values_mut() {
             self.index.edit_activity(Edit::Remove, service);
             visit_service_timers(service, visit);

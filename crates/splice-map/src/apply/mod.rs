@@ -14,6 +14,7 @@ mod nodes;
 mod operations;
 mod ownership;
 mod policy;
+mod power_off;
 mod recovery;
 mod restore;
 mod restore_plan;

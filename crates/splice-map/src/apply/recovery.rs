@@ -68,6 +68,14 @@ pub enum RecoveryStep {
     LaunchSpareTarget { service_id: ServiceId, epoch: Epoch, host: String },
     /// Abandons the target of `epoch` without counting that as a failed start on its host.
     WithdrawTarget { service_id: ServiceId, epoch: Epoch, reason: String },
+    /// The leader runs `zone_fence_command` for `zone` once this has committed.
+    BeginZonePowerOff { zone: String },
+    /// `zone` is powered off. `instance_ids` and the gateways `incarnations` had started before that.
+    ConfirmZonePowerOff {
+        zone: String,
+        instance_ids: Vec<InstanceId>,
+        incarnations: Vec<Incarnation>,
+    },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -92,6 +100,10 @@ impl RecoveryStep {
             Self::ConfirmGatewayStop { name, .. } => format!("stop gateway {name}"),
             Self::BeginPowerOff { host } => format!("run the fence command for host {host}"),
             Self::ConfirmPowerOff { host, .. } => format!("confirm the power-off of host {host}"),
+            Self::BeginZonePowerOff { zone } => format!("run the fence command for zone {zone}"),
+            Self::ConfirmZonePowerOff { zone, .. } => {
+                format!("confirm the power-off of zone {zone}")
+            }
             Self::FinishAdoption => "adopt the live holders after a restore".to_owned(),
             _ => return None,
         })
@@ -99,19 +111,6 @@ impl RecoveryStep {
 }
 
 impl RouteMap {
-    /// Returns the instances whose exit a power-off of `host` from now on would prove, if a
-    /// [`RecoveryStep::BeginPowerOff`] for it has committed since `planned_at_ms`.
-    pub fn get_power_off(&self, host: &str, planned_at_ms: u64) -> Option<Vec<InstanceId>> {
-        self.cluster
-            .hosts
-            .get(host)?
-            .health
-            .power_off_at_ms
-            .filter(|&at_ms| at_ms >= planned_at_ms)?;
-        let instances = self.iter_host_instances(host);
-        Some(instances.filter_map(|(_, instance)| instance.pid.map(|_| instance.id())).collect())
-    }
-
     pub(super) fn apply_recovery_step(&mut self, step: RecoveryStep) {
         match step {
             RecoveryStep::SetHolderFault { service_id, epoch, fault } => {
@@ -166,12 +165,13 @@ impl RouteMap {
                 }
             }
             RecoveryStep::ConfirmPowerOff { instance_ids, .. } => {
-                for instance_id in instance_ids {
-                    self.update_by_instance(instance_id, |service, cluster| {
-                        let reason = "the fence command powered off the host".to_owned();
-                        service.handle_exit(instance_id, reason, None, cluster);
-                    });
-                }
+                self.confirm_exits(instance_ids, "the fence command powered off the host");
+            }
+            RecoveryStep::BeginZonePowerOff { zone } => {
+                self.cluster.zone_power_offs_ms.insert(zone, self.cluster.time_ms);
+            }
+            RecoveryStep::ConfirmZonePowerOff { zone, instance_ids, incarnations } => {
+                self.confirm_zone_power_off(&zone, instance_ids, &incarnations);
             }
             RecoveryStep::RecordGatewayInventory { name, inventory } => {
                 self.record_gateway_inventory(name, inventory)

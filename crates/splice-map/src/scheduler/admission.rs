@@ -70,6 +70,7 @@ pub(super) fn plan_admissions(
         canaries: CanarySelector::new(observation, proven),
         trial_counts: BTreeMap::new(),
         admitted_services: FxHashSet::default(),
+        is_repair_waiting: false,
         decisions,
     };
     let max_blocked_count = if should_scan { usize::MAX } else { MAX_BLOCKED_MOVES };
@@ -112,6 +113,8 @@ struct MovePlanner<'a, 'b> {
     /// The moves that this plan adds to each batch of untried builds.
     trial_counts: BTreeMap<(OperationId, TrialSubject), usize>,
     admitted_services: FxHashSet<ServiceId>,
+    /// A missing replica waits for a budget.
+    is_repair_waiting: bool,
     decisions: &'b mut Vec<Decision>,
 }
 
@@ -146,7 +149,13 @@ impl<'a> MovePlanner<'a, '_> {
         services: impl Iterator<Item = &'a ServiceRecord>,
         should_scan: bool,
     ) {
-        plan_replicas(self.observation, &mut self.capacity, services, should_scan, self.decisions);
+        self.is_repair_waiting |= plan_replicas(
+            self.observation,
+            &mut self.capacity,
+            services,
+            should_scan,
+            self.decisions,
+        );
     }
 
     /// Makes room for one move that nothing but its service's replica blocks. Moves in flight free
@@ -318,6 +327,7 @@ impl<'a> MovePlanner<'a, '_> {
         source_host: &'a str,
     ) -> Result<&'a str, Blocker<'a>> {
         self.check_pacing(record)?;
+        require(!self.must_yield_to_repair(service, record), Blocker::Repair)?;
         require(!service.recovery.is_holder_hung(), Blocker::HungHolder)?;
         for key in list_trial_batches(service, record) {
             let added_count = self.trial_counts.get(&key).copied().unwrap_or(0);
@@ -363,6 +373,20 @@ impl<'a> MovePlanner<'a, '_> {
             };
         let failed_hosts = list_avoided_hosts(service, failed_hosts);
         self.capacity.select_target(service, Some(source_host), &failed_hosts, state_bytes)
+    }
+
+    /// Returns whether `record` is an optional move that leaves the links to the missing replicas.
+    /// It waits for at most half of its timeout, because a repair may never finish.
+    fn must_yield_to_repair(&self, service: &ServiceRecord, record: &MoveRecord) -> bool {
+        use OperationKind::{PolicyRound, Rebalance, Reshuffle};
+        let Observation { map, config, .. } = self.observation;
+        let timeout_ms = record.request.queue_timeout_ms.unwrap_or(config.queue_timeout_ms);
+        self.is_repair_waiting
+            && record.request.mode == MoveMode::Move
+            && !service.is_unprotected()
+            && self.observation.is_recent(record.due_at_ms, timeout_ms / 2)
+            && (record.status.operation_id.and_then(|id| map.cluster.operations.get(&id)))
+                .is_some_and(|it| matches!(it.kind, PolicyRound | Rebalance | Reshuffle))
     }
 
     fn check_pacing(&self, record: &MoveRecord) -> Result<(), Blocker<'a>> {

@@ -74,10 +74,17 @@ pub struct SchedulerConfig {
     /// because it depends on the site: set it wherever power can be switched remotely. See
     /// `journal/fence-command.md`.
     pub fence_command: Vec<String>,
-    /// The time limit of `fence_command`, and the interval of its retries.
+    /// Powers off every host and gateway of the silent zone whose name is appended, if a takeover
+    /// waits for it. That restarts a lost zone's services without an operator. It is empty by
+    /// default, because a zone that is only cut off loses its state and clients: set it where
+    /// availability matters more. See `journal/zone-fencing.md`.
+    pub zone_fence_command: Vec<String>,
+    /// The time limit of either fence command, and the interval of its retries.
     pub fence_command_timeout_ms: u64,
     /// The number of different hosts for which `fence_command` may run within an hour.
     pub max_fenced_hosts_per_hour: NonZeroU32,
+    /// The same for zones and `zone_fence_command`.
+    pub max_fenced_zones_per_hour: NonZeroU32,
 }
 
 /// The part of the leader's [`SchedulerConfig`] by which the map admits the moves of joining instances.
@@ -149,8 +156,10 @@ impl Default for SchedulerConfig {
             activity_query_timeout_ms: 1_000,
             gateway_removal_timeout_ms: 300_000,
             fence_command: Vec::new(),
+            zone_fence_command: Vec::new(),
             fence_command_timeout_ms: 30_000,
             max_fenced_hosts_per_hour: const { NonZeroU32::new(3).unwrap() },
+            max_fenced_zones_per_hour: NonZeroU32::MIN,
         }
     }
 }

@@ -1,9 +1,6 @@
 //! Releases the replicas of evacuated hosts, each when a new one can start at once.
 
-use super::{
-    Observation,
-    capacity::{Blocker, Capacity},
-};
+use super::{Observation, capacity::Capacity};
 use crate::{Decision, ReplicaStep, service::ServiceRecord};
 
 impl<'a> Observation<'a> {
@@ -48,12 +45,7 @@ fn plan_release<'a>(
     let started_at_ms = cluster.operations.get(&operation_id)?.started_at_ms;
     match capacity.reserve_replica(service) {
         Ok(_) => Some(ReplicaStep::Vacate { epoch }),
-        Err(
-            Blocker::FleetBudget
-            | Blocker::GroupBudget(_)
-            | Blocker::HostBudget(_)
-            | Blocker::TransferBudget(_),
-        ) => None,
+        Err(blocker) if blocker.is_budget() => None,
         Err(blocker) => observation
             .has_elapsed(started_at_ms, observation.config.queue_timeout_ms)
             .then(|| ReplicaStep::Retain { operation_id, waiting_for: blocker.to_string() }),

@@ -39,6 +39,8 @@ pub(super) struct Heartbeats {
     pub linked_gateways: FxHashMap<Incarnation, u64>,
     /// When an instance last asked to join each service.
     pub standbys: FxHashMap<ServiceId, u64>,
+    /// The zones that have a live control node.
+    pub control_zones: Vec<String>,
     /// When the map first listed each node that has sent no heartbeat.
     hosts_listed_at_ms: FxHashMap<String, u64>,
     gateways_listed_at_ms: FxHashMap<Incarnation, u64>,

@@ -47,6 +47,8 @@ pub(super) struct LossDetector {
     /// The next value of `ObservedSilences::holders_ms`.
     pub observed_silences_ms: BTreeMap<InstanceId, u64>,
     timers: BTreeMap<(ServiceId, Epoch), LossTimer>,
+    /// The expired timers of the services whose replica is lost too, by that replica.
+    replica_timers: BTreeMap<InstanceId, LossTimer>,
 }
 
 /// Runs while enough gateways report, and nothing hears the holder.
@@ -91,6 +93,7 @@ impl LossDetector {
         let map = observation.map;
         self.silences.update_nodes(observation);
         let previous_timers = std::mem::take(&mut self.timers);
+        let replica_timers = std::mem::take(&mut self.replica_timers);
         let previously_timed_out = std::mem::take(&mut self.timed_out);
         self.observed_silences_ms.clear();
         let (mut capacity, mut expected_capacity, mut is_outage_possible) = (None, None, None);
@@ -110,8 +113,9 @@ impl LossDetector {
             let Some(reported_at_ms) = get_report_time_ms(observation, service) else { continue };
             let key = (service.id(), service.holder_epoch);
             let was_timed_out = previously_timed_out.contains(&service.id());
-            let mut timer =
-                self.advance_timer(observation, service, previous_timers.get(&key), was_timed_out);
+            // The confirmed exit of a holder promotes its replica, whose silence still counts.
+            let previous = previous_timers.get(&key).or_else(|| replica_timers.get(&suspect.id()));
+            let mut timer = self.advance_timer(observation, service, previous, was_timed_out);
             let silence = self.silences.get_silence(&get_node(service, suspect));
             timer.is_outage |=
                 service.recovery.is_unverified || silence.is_some_and(|silence| silence.is_outage);
@@ -152,9 +156,22 @@ impl LossDetector {
                 decisions.push(Decision::Replicate { service_id: service.id(), step });
                 continue;
             }
+            let silent_replica = (service.get_replica())
+                .filter(|_| service.replication.is_in_sync() && map.cluster.is_version_5());
+            let lost_replica =
+                silent_replica.filter(|it| is_replica_lost(observation, service, it, timeout_ms));
+            self.replica_timers.extend(lost_replica.map(|replica| (replica.id(), timer)));
             let capacity = capacity.get_or_insert_with(|| ReplacementCapacity::new(observation));
             decisions.extend(match find_blocker(observation, service, suspect, capacity) {
                 Some(waiting_for) => set_fault(service, Some(HolderFault::Missing { waiting_for })),
+                None if lost_replica.is_some() => declare_both_lost(service, reason),
+                // Either copy may return until the replica's own timeout ends. After an interrupted
+                // timer that may never happen, so the promotion starts a timer for the replica.
+                None if silent_replica.is_some()
+                    && timer.is_expired(reported_at_ms, timeout_ms) =>
+                {
+                    None
+                }
                 None => declare_loss(observation, service, reason),
             });
         }
@@ -351,6 +368,31 @@ fn has_timed_out_at_gateways(
 fn get_promotable_epoch(observation: Observation, service: &ServiceRecord) -> Option<Epoch> {
     let replica = service.get_replica().filter(|_| service.replication.is_in_sync())?;
     is_running(observation, service, replica).then_some(replica.first_placement.epoch)
+}
+
+/// Returns whether `replica` has been silent for as long as a holder must be.
+fn is_replica_lost(
+    observation: Observation,
+    service: &ServiceRecord,
+    replica: &InstanceRecord,
+    timeout_ms: u64,
+) -> bool {
+    let total_timeout_ms = observation.config.node_timeout_ms.saturating_add(timeout_ms);
+    match service.has_agent() {
+        true => {
+            observation.is_agent_silent_for(&replica.host, total_timeout_ms)
+                && observation.is_instance_silent_for(replica, timeout_ms)
+        }
+        false => observation.is_instance_silent_for(replica, total_timeout_ms),
+    }
+}
+
+fn declare_both_lost(service: &ServiceRecord, reason: String) -> Option<Decision> {
+    let replica = service.get_replica()?;
+    let reason = format!("{reason}, and so was its replica on host {}", replica.host);
+    let epoch = service.replication.replica.as_ref()?.placement.epoch;
+    let step = ReplicaStep::DeclareBothLost { epoch, reason };
+    Some(Decision::Replicate { service_id: service.id(), step })
 }
 
 /// Returns whether only the timeout delays a promotion or takeover.

@@ -30,6 +30,7 @@ mod status;
 mod steering;
 mod supervision;
 mod weights;
+mod zones;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use splice_api::{
@@ -46,6 +47,7 @@ use self::{
     liveness::{Heartbeats, Observation, Received},
     load::LoadTable,
     loss::LossDetector,
+    power_off::PowerOffPlanner,
     reachability::ReachabilityMonitor,
     rebalance::Rebalancer,
     registration::PendingRegistrations,
@@ -102,6 +104,7 @@ struct Monitors {
     losses: LossDetector,
     silence_recorder: SilenceRecorder,
     host_prober: HostProber,
+    power_offs: PowerOffPlanner,
     reachability: ReachabilityMonitor,
     gateway_expiry: GatewayExpiry,
     registrations: PendingRegistrations,
@@ -120,7 +123,7 @@ impl Monitors {
         let holder_silences_ms = &self.losses.observed_silences_ms;
         decisions.extend(self.silence_recorder.plan_update(observation, holder_silences_ms));
         self.host_prober.plan_probes(observation, decisions);
-        power_off::plan_power_offs(observation, &self.losses, decisions);
+        self.power_offs.plan_power_offs(observation, &self.losses, decisions);
         self.gateway_expiry.check_gateways(observation, decisions);
         self.registrations.query_links(observation, decisions);
     }
@@ -201,6 +204,13 @@ impl Scheduler {
     /// Records that a process without an agent is waiting to join the service.
     pub fn record_standby(&mut self, service_id: ServiceId, now_ms: u64) {
         self.heartbeats.standbys.insert(service_id, now_ms);
+    }
+
+    /// Records which control nodes are live. A zone that has one is never powered off.
+    pub fn record_members(&mut self, members: &[splice_api::Member]) {
+        let live_members = members.iter().filter(|member| member.is_live);
+        self.heartbeats.control_zones =
+            live_members.filter_map(|member| member.failure_domain.clone()).collect();
     }
 
     /// Returns the commands to propose next.

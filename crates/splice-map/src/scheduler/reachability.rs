@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashSet;
 use splice_proto::id::{Epoch, ServiceId};
 
 use super::{Observation, loss::set_fault, status::describe_gateways};
@@ -70,7 +71,7 @@ impl ReachabilityMonitor {
 
 fn collect_reports(observation: Observation) -> BTreeMap<ServiceId, Report> {
     let map = observation.map;
-    let mut reports = BTreeMap::new();
+    let (mut reports, mut host_counts) = (BTreeMap::new(), BTreeMap::new());
     for (group, gateway) in map.cluster.iter_gateways() {
         let load = observation.get_gateway_load(gateway);
         let Some(load) = load.filter(|_| observation.is_gateway_live(gateway)) else { continue };
@@ -78,10 +79,16 @@ fn collect_reports(observation: Observation) -> BTreeMap<ServiceId, Report> {
             .filter_map(|id| map.services.get(id))
             .filter_map(|service| Some((service, service.get_holder()?)))
             .collect();
-        let is_minority = |has_agent| {
+        let mut is_minority = |has_agent| {
             let holders = holders.iter().filter(|(service, _)| service.has_agent() == has_agent);
-            let hosts: BTreeSet<_> = holders.map(|(_, holder)| &holder.host).collect();
-            hosts.len() <= 1 || hosts.len() <= count_hosts(observation, group, has_agent) / 2
+            let mut is_within_limit = |count: usize| {
+                let entry = host_counts.entry((group, has_agent));
+                count <= 1
+                    || count
+                        <= *entry.or_insert_with(|| count_hosts(observation, group, has_agent)) / 2
+            };
+            is_within_limit(holders.clone().count())
+                || is_within_limit(holders.map(|(_, it)| &it.host).collect::<FxHashSet<_>>().len())
         };
         let is_host_fault = is_minority(true) && is_minority(false);
         for (service, holder) in holders {

@@ -1,4 +1,5 @@
-//! Moves services off the hosts whose CPU use or packet rate stays far above the mean.
+//! Moves services off the hosts whose CPU use or packet rate stays far above the mean, and
+//! out of the zone of their own replica.
 //!
 //! A move can lose a service if its target dies, so this moves few services, rarely, and only in a
 //! cluster that is otherwise quiet. See `journal/host-balance.md`.
@@ -26,6 +27,8 @@ const COOLDOWN_MS: u64 = 1_800_000;
 pub(super) struct Rebalancer {
     /// Has an entry for each host whose load is above the limit.
     overloaded_since_ms: FxHashMap<String, u64>,
+    /// Since when some service could leave the zone of its replica.
+    shared_zone_since_ms: Option<u64>,
 }
 
 impl Rebalancer {
@@ -37,6 +40,9 @@ impl Rebalancer {
             return None;
         }
         let hosts = observation.list_balanced_hosts();
+        if let Some(relocations) = self.plan_zone_changes(observation, &hosts) {
+            return Some(Decision::Rebalance(relocations));
+        }
         let list_services = |host: &str| map.index.host_services.get(host).into_iter().flatten();
         let mut loads: Vec<Load> = (hosts.iter())
             .map(|host| list_services(host).map(|&id| observation.get_host_share(id)).sum())
@@ -86,6 +92,45 @@ impl Rebalancer {
             })
             .collect();
         (!relocations.is_empty()).then_some(Decision::Rebalance(relocations))
+    }
+
+    /// A replica shares its holder's zone only if it started while no other zone had a host. A move
+    /// replaces it without a moment in which the service has no replica.
+    fn plan_zone_changes(
+        &mut self,
+        observation: Observation,
+        hosts: &[&str],
+    ) -> Option<Vec<Relocation>> {
+        let Observation { map, config, now_ms, .. } = observation;
+        let previous_since_ms = self.shared_zone_since_ms.take();
+        let get_zone = |host: &str| map.cluster.hosts[host].get_zone();
+        let first_zone = get_zone(hosts.first()?);
+        hosts.iter().find(|host| get_zone(host) != first_zone)?;
+        let mut services = (map.index.replicated.iter().map(|id| &*map.services[id]))
+            .filter_map(|service| Some((service, observation.find_shared_zone(service)?)))
+            .filter(|(it, _)| it.needs_next_replica() && observation.is_movable(it))
+            .peekable();
+        services.peek()?;
+        let since_ms = *self.shared_zone_since_ms.insert(previous_since_ms.unwrap_or(now_ms));
+        if observation.is_recent(since_ms, config.rebalance_delay_ms) || !observation.is_quiet() {
+            return None;
+        }
+        let recently_moved = observation.list_recently_moved();
+        let mut instance_counts: Vec<_> = (hosts.iter().filter(|host| map.accepts_instance(host)))
+            .map(|&host| (map.index.count_instances(host), host))
+            .collect();
+        let relocations: Vec<_> = services
+            .filter(|(service, _)| !recently_moved.contains(&*service.spec.name))
+            .take(LIMITS.max_change_count)
+            .filter_map(|(service, zone)| {
+                let targets = instance_counts.iter_mut().filter(|it| get_zone(it.1) != Some(zone));
+                let (count, host) = targets.min()?;
+                *count += 1;
+                let (service, version) = (service.spec.name.clone(), service.version);
+                Some(Relocation { service, version, host: (*host).to_owned() })
+            })
+            .collect();
+        (!relocations.is_empty()).then_some(relocations)
     }
 }
 

@@ -29,6 +29,7 @@ impl Scheduler {
         }
         let hosts = map.cluster.hosts.iter().map(|(name, host)| Host {
             name: name.clone(),
+            failure_domain: host.registration.failure_domain.clone(),
             pool: host.registration.pool,
             is_live: observation.is_host_live(name, host),
             is_cordoned: host.is_cordoned,
@@ -53,6 +54,7 @@ impl Scheduler {
             Gateway {
                 name: gateway.peer.name.clone(),
                 group: group.to_owned(),
+                failure_domain: gateway.get_zone().map(str::to_owned),
                 incarnation,
                 is_live: observation.is_gateway_live(gateway),
                 is_draining: gateway.peer.is_draining,
@@ -123,6 +125,7 @@ impl Scheduler {
             quorum_margin: compute_quorum_margin(&members),
             leader,
             map_version: map.version(),
+            zones: observation.list_zones(&members),
             members,
             gateways: self.list_gateways(map, now_ms),
             hosts: self.list_hosts(map, now_ms),

@@ -111,6 +111,9 @@ pub(crate) struct Cluster {
     pub revocation_wait: Option<RevocationWait>,
     #[serde(with = "As::<crate::Since5>")]
     pub losses: losses::Losses,
+    /// When `zone_fence_command` was last started for each zone.
+    #[serde(with = "As::<crate::Since5>")]
+    pub zone_power_offs_ms: BTreeMap<String, u64>,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -44,3 +44,5 @@ mod shutdowns;
 mod steering;
 mod takeover;
 mod templates;
+mod zone_placement;
+mod zones;

@@ -82,6 +82,7 @@ fn quorum_margin_counts_only_live_voters() {
     ] {
         let members = (0..=voter_count).map(|index| Member {
             release: None,
+            failure_domain: None,
             name: index.to_string(),
             member_id: index,
             address: ([127, 0, 0, 1], 1).into(),

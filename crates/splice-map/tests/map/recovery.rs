@@ -199,10 +199,10 @@ fn fence_command_is_retried_until_confirmed_and_is_rate_limited() {
 }
 
 #[test]
-fn fence_command_is_suspended_in_an_outage_and_skips_a_host_that_serves() {
+fn fence_command_waits_for_the_outage_timeout_and_skips_a_host_that_serves() {
     let mut fleet = create_fleet_with_fence_command();
     fleet.silence_nodes(&["h0", "h1", "g1"]);
-    fleet.run_for(60_000);
+    fleet.run_for(17_800);
     fleet.report_reachability("g0", &["s1"], &["s0"]);
     fleet.silence_nodes(&["h0", "g1"]);
     fleet.run_for(60_000);

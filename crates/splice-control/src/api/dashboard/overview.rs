@@ -1,6 +1,6 @@
 //! The document that the dashboard renders.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     extract::{Query, State},
@@ -83,9 +83,12 @@ async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, Ap
 
 fn build_overview(map: &RouteMap, status: Status, query: OverviewQuery) -> Overview {
     let (mut services, search) = (map.list_services(), query.search.to_lowercase());
+    let zones: BTreeMap<_, _> = (status.hosts.iter())
+        .filter_map(|host| Some((host.name.as_str(), host.failure_domain.as_deref()?)))
+        .collect();
     services.retain(|service| match &query.service {
         Some(name) => service.name == *name,
-        None => search.is_empty() || is_search_match(service, &search),
+        None => search.is_empty() || is_search_match(service, &zones, &search),
     });
     let page_count = services.len().div_ceil(PAGE_SIZE).max(1);
     let page = query.page.min(page_count - 1);
@@ -113,9 +116,11 @@ fn build_overview(map: &RouteMap, status: Status, query: OverviewQuery) -> Overv
 }
 
 /// Returns whether each word of `search`, which is in lower case, occurs in a field of `service`.
-fn is_search_match(service: &Service, search: &str) -> bool {
+/// `zones` has the zone of each host.
+fn is_search_match(service: &Service, zones: &BTreeMap<&str, &str>, search: &str) -> bool {
     let mut fields = vec![service.name.clone()];
     fields.extend(service.holder.iter().map(|it| format!("{} {}", it.host, it.private_address)));
+    fields.extend(service.holder.iter().filter_map(|it| zones.get(&*it.host).map(|&it| it.into())));
     fields.extend(service.listen.iter().map(ToString::to_string));
     fields.extend(service.labels.iter().map(|(key, value)| format!("{key}={value}")));
     let text = fields.join(" ").to_lowercase();

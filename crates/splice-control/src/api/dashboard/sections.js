@@ -15,6 +15,7 @@ import {
 } from "./elements.js";
 
 const MAX_MOVE_ROWS = 100;
+const MAX_HOST_ROWS = 200;
 const SERVICE_KINDS = [
   "bind_error",
   "service_unavailable",
@@ -25,6 +26,7 @@ const SERVICE_KINDS = [
   "address_reused",
   "service_unprotected",
   "slow_checkpoints",
+  "single_zone",
 ];
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
@@ -113,9 +115,35 @@ function renderServiceFigures({ status, services: [service], measurements }) {
   });
 }
 
-function renderNodes({ hosts, gateways, members, leader }) {
+function renderZones(zones) {
+  const classNames = { live: "good", degraded: "warning", silent: "bad" };
+  const formatNodes = (liveCount, count, restrictedCount, restriction) =>
+    `${formatCount(liveCount)} of ${formatCount(count)}` +
+    (restrictedCount ? ` (${formatCount(restrictedCount)} ${restriction})` : "");
+  const rows = zones.toSorted((left, right) => (left.state === "live") - (right.state === "live"));
+  const columns = {
+    Zone: (zone) => zone.name,
+    State: (zone) => createState(classNames[zone.state], zone.state),
+    "Live hosts": (zone) =>
+      formatNodes(zone.live_host_count, zone.host_count, zone.cordoned_host_count, "cordoned"),
+    "Live gateways": (zone) =>
+      formatNodes(zone.live_gateway_count, zone.gateway_count, zone.draining_gateway_count, "draining"),
+    "Live voters": (zone) => formatNodes(zone.live_voter_count, zone.voter_count),
+    Services: (zone) => formatCount(zone.service_count),
+    Instances: (zone) => formatCount(zone.instance_count),
+  };
+  renderTable("zones", rows, columns, "No node has a failure_domain");
+}
+
+function renderNodes({ hosts, gateways, members, zones, leader }) {
+  renderZones(zones);
   const sortSilentFirst = (nodes) => nodes.toSorted((left, right) => left.is_live - right.is_live);
-  renderTable("hosts", sortSilentFirst(hosts), {
+  const isUnrestricted = (host) => !host.is_cordoned && !host.quarantine_reason;
+  const sortedHosts = hosts.toSorted((left, right) => isUnrestricted(left) - isUnrestricted(right));
+  const omittedCount = hosts.length - MAX_HOST_ROWS;
+  const omission = `${formatCount(omittedCount)} more hosts are in \`splice host list\`.`;
+  renderText("hosts-omitted", omittedCount > 0 ? omission : "");
+  renderTable("hosts", sortSilentFirst(sortedHosts).slice(0, MAX_HOST_ROWS), {
     Name: (host) => host.name,
     State: (host) =>
       createLiveness(host, host.is_cordoned ? "cordoned" : host.quarantine_reason && "quarantined"),
@@ -124,6 +152,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
     "Free addresses": (host) => formatCount(host.free_address_count),
     CPU: (host) => markIfStale(host, host.load && `${host.load.cpu_percent}%`),
     Release: (host) => host.load?.release,
+    Zone: (host) => host.failure_domain,
   });
   renderTable("gateways", sortSilentFirst(gateways), {
     Name: (gateway) => gateway.name,
@@ -134,6 +163,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
       markIfStale(gateway, gateway.load && formatMebibytes(gateway.load.budget_used_bytes)),
     "Map lag": (gateway) => gateway.load && markIfStale(gateway, gateway.map_lag),
     Release: (gateway) => gateway.load?.release,
+    Zone: (gateway) => gateway.failure_domain,
   });
   renderTable("members", members, {
     Name: (member) => member.name,
@@ -142,6 +172,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
     Address: (member) => member.address,
     "Log lag": (member) => member.log_lag,
     Release: (member) => member.release,
+    Zone: (member) => member.failure_domain,
   });
 }
 

@@ -1,5 +1,7 @@
 //! The list of problems in the cluster's status.
 
+mod zones;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -37,6 +39,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     let Observation { map, now_ms, .. } = observation;
     let mut list = ProblemList::default();
     list.check_members(&status.members);
+    list.check_zones(status, observation);
     status.gateways.iter().for_each(|gateway| list.check_gateway(gateway, map));
     list.check_groups(&status.gateways, map);
     status.hosts.iter().for_each(|host| list.check_host(host));

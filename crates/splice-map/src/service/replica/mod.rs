@@ -142,6 +142,11 @@ pub enum ReplicaStep {
         operation_id: OperationId,
         waiting_for: String,
     },
+    /// Drops the replica of `epoch` and begins a takeover, because it is lost like its holder.
+    DeclareBothLost {
+        epoch: Epoch,
+        reason: String,
+    },
 }
 
 impl Replication {
@@ -268,6 +273,12 @@ impl ServiceRecord {
             ReplicaStep::Retain { operation_id, waiting_for } => {
                 if self.find_evacuation_awaiting_room() == Some(operation_id) {
                     self.retain_evacuated_replica(operation_id, &waiting_for, cluster);
+                }
+            }
+            ReplicaStep::DeclareBothLost { epoch, reason } => {
+                if self.replication.find_replica(epoch).is_some() {
+                    self.fail_replica(reason.clone(), cluster);
+                    self.recovery.holder_loss.get_or_insert(reason);
                 }
             }
             ReplicaStep::ExpireRelease { query } => {
