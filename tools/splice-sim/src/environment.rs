@@ -13,7 +13,11 @@ use splice_map::{Command, Decision, RecoveryStep, Reply};
 use splice_proto::{budget::Budget, frame::AbortReason, id::InstanceId, settings::Settings};
 
 use crate::{
-    checker::Checker, control::Control, fault::Health, network::Network, routes::RouteChecker,
+    checker::Checker,
+    control::Control,
+    fault::Health,
+    network::{Network, Partition},
+    routes::RouteChecker,
 };
 
 /// How often each noteworthy thing happened.
@@ -40,6 +44,9 @@ pub struct Options {
     /// Time each host failure from a change of a replica's address, instead of from a move.
     #[arg(long = "replica-readdresses", requires = "has_move_faults")]
     pub has_replica_readdresses: bool,
+    /// Use three zones, and fail one at a time. Without `--replicas`, the fence commands are set.
+    #[arg(long = "zones", conflicts_with = "has_move_faults")]
+    pub has_zones: bool,
     /// Also run reshuffles, rollouts and rollbacks.
     #[arg(long = "operations")]
     pub has_operations: bool,
@@ -55,6 +62,7 @@ pub struct Environment {
     pub now_ms: u64,
     pub control: Control,
     pub network: Network,
+    pub partition: Partition,
     /// Fenced instances whose addresses other hosts may have taken.
     pub reclaimed_instances: BTreeSet<InstanceId>,
     pub checker: Checker,
@@ -72,11 +80,12 @@ pub struct Environment {
 impl Environment {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let has_short_timeouts = random.random_bool(0.25);
+        let has_short_timeouts = random.random_bool(0.25) && !options.has_zones;
         Self {
             now_ms: 0,
             control: Control::new(has_short_timeouts),
             network: Network::default(),
+            partition: Partition::default(),
             reclaimed_instances: BTreeSet::new(),
             checker: Checker::default(),
             coverage: Coverage::new(),

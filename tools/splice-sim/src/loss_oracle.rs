@@ -60,7 +60,10 @@ impl World {
         let Command::Schedule(decision) = command else { return };
         let (service_id, promotion) = match decision {
             Decision::DeclareHolderLost { service_id, .. }
-            | Decision::ExpireQuery { service_id, .. } => (service_id, None),
+            | Decision::ExpireQuery { service_id, .. }
+            | Decision::Replicate { service_id, step: ReplicaStep::DeclareBothLost { .. } } => {
+                (service_id, None)
+            }
             Decision::Replicate {
                 service_id,
                 step: step @ (ReplicaStep::Promote { .. } | ReplicaStep::ExpireQuery { .. }),
@@ -69,6 +72,12 @@ impl World {
         };
         let services = self.environment.control.map.list_services();
         let Some(service) = services.iter().find(|it| it.service_id == *service_id) else { return };
+        if let Decision::Replicate { step: ReplicaStep::DeclareBothLost { .. }, .. } = decision {
+            self.check_silence(|path| {
+                matches!(path, Path::InstanceToControl(id) if service.replicas[0].instance_id == *id)
+            });
+            self.environment.count_event("losses of both copies");
+        }
         let epoch = self.environment.checker.active_epochs.get(&(*service_id, service.generation));
         let is_holder = |instance: &&Instance| {
             instance.launch.service_id == *service_id
@@ -128,7 +137,13 @@ impl World {
         for (index, gateway) in self.gateways.iter().enumerate() {
             if has_control(&gateway.health) {
                 paths.push(Path::GatewayToControl(format!("gateway{index}")));
-                let linked_ids = holder_ids.iter().filter(|_| has_links(&gateway.health));
+                let (name, partition) = (format!("gateway{index}"), &self.environment.partition);
+                let linked_ids = holder_ids.iter().filter(|id| {
+                    let host = &self.instances[id].launch.host;
+                    has_links(&gateway.health)
+                        && !partition.is_path_cut(host, &name)
+                        && !partition.is_path_cut(&name, host)
+                });
                 paths.extend(linked_ids.map(|id| Path::HolderToWitness(*id, index)));
             }
         }

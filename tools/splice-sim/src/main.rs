@@ -19,6 +19,7 @@ mod operations;
 mod replica_readdresses;
 mod routes;
 mod world;
+mod zone_faults;
 
 use std::{
     collections::BTreeMap, num::NonZero, ops::Range, process::ExitCode, sync::Mutex, thread,

@@ -1,16 +1,41 @@
 //! Private addresses, and ordered byte streams that delay, split and break.
 
-use std::{cell::RefCell, collections::BTreeMap, net::SocketAddr, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    rc::Rc,
+};
 
 use splice_proto::id::InstanceId;
 
-use crate::environment::Environment;
+use crate::{environment::Environment, fault::Direction};
 
 pub type Network = BTreeMap<SocketAddr, Listener>;
+
+/// Separates some nodes from the others. The nodes on each side still reach each other.
+#[derive(Debug, Default)]
+pub struct Partition {
+    /// The names of the hosts and gateways on one side.
+    pub members: BTreeSet<String>,
+    /// The direction, as the members see it, in which packets still pass.
+    pub open_direction: Option<Direction>,
+}
+
+impl Partition {
+    pub fn is_path_cut(&self, sender: &str, receiver: &str) -> bool {
+        match [sender, receiver].map(|name| self.members.contains(name)) {
+            [true, false] => self.open_direction != Some(Direction::Outbound),
+            [false, true] => self.open_direction != Some(Direction::Inbound),
+            _ => false,
+        }
+    }
+}
 
 /// It accepts any server name, so that only the identity check protects a reused address.
 pub struct Listener {
     pub instance_id: InstanceId,
+    pub host: String,
     /// Sockets with the dialling gateway's name, or `None` for a source instance.
     pub accept_queue: Vec<(Option<String>, Socket)>,
     /// The key of each datagram between a holder and its replica, and whether it is an answer.
@@ -19,11 +44,31 @@ pub struct Listener {
 
 impl Listener {
     pub fn connect_socket(&mut self, gateway_name: Option<String>) -> Socket {
+        self.connect_from(gateway_name.clone().unwrap_or_default(), gateway_name)
+    }
+
+    /// Connects an instance on `host`.
+    pub fn connect_instance(&mut self, host: &str) -> Socket {
+        self.connect_from(host.to_owned(), None)
+    }
+
+    fn connect_from(&mut self, node: String, gateway_name: Option<String>) -> Socket {
         let [forward, backward]: [Rc<RefCell<Vec<u8>>>; 2] = Default::default();
-        let accepted =
-            Socket { incoming: forward.clone(), outgoing: backward.clone(), input: Vec::new() };
+        let accepted = Socket {
+            incoming: forward.clone(),
+            outgoing: backward.clone(),
+            input: Vec::new(),
+            node: self.host.clone(),
+            peer_node: node.clone(),
+        };
         self.accept_queue.push((gateway_name, accepted));
-        Socket { incoming: backward, outgoing: forward, input: Vec::new() }
+        Socket {
+            incoming: backward,
+            outgoing: forward,
+            input: Vec::new(),
+            node,
+            peer_node: self.host.clone(),
+        }
     }
 }
 
@@ -33,6 +78,9 @@ pub struct Socket {
     outgoing: Rc<RefCell<Vec<u8>>>,
     /// Bytes that have arrived.
     pub input: Vec<u8>,
+    /// The host or gateway of this end.
+    pub node: String,
+    pub peer_node: String,
 }
 
 impl Socket {
@@ -41,6 +89,9 @@ impl Socket {
     /// Lets some bytes arrive. Returns false once the peer's close is noticed, which may lose
     /// any tail of its bytes.
     pub fn receive_bytes(&mut self, environment: &mut Environment) -> bool {
+        if environment.partition.is_path_cut(&self.peer_node, &self.node) {
+            return true;
+        }
         let mut incoming = self.incoming.borrow_mut();
         if !incoming.is_empty() {
             let size = environment.draw_index(3 * incoming.len()).min(incoming.len());

@@ -17,6 +17,7 @@ use crate::{
     gateway::Gateway,
     instance::Instance,
     loss_oracle::LossOracle,
+    zone_faults::{ZONE_COUNT, get_zone},
 };
 
 pub const SERVICE_COUNT: usize = 2;
@@ -65,7 +66,9 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         }
         world.run_step(max_step_ms);
     }
-    if options.has_move_faults {
+    if options.has_zones {
+        world.run_zone_fault_rounds();
+    } else if options.has_move_faults {
         world.run_move_fault_rounds();
     } else if options.has_replicas {
         world.run_failover_rounds();
@@ -104,13 +107,16 @@ pub fn build_service_spec(index: usize, options: Options) -> ServiceSpec {
 impl World {
     pub fn new(mut environment: Environment) -> Self {
         let options = environment.options;
-        let host_count = 3 + usize::from(options.has_replicas);
+        let host_count =
+            if options.has_zones { 2 * ZONE_COUNT } else { 3 + usize::from(options.has_replicas) };
         let agents: Vec<_> =
             (0..host_count).map(|index| Agent::new(format!("host{index}"))).collect();
         // One or two spare addresses, shared by all hosts, force immediate reuse.
         // A lost host may keep an address of each service, which its next replica then needs.
         let lost_count = count_instances(options) - SERVICE_COUNT;
         let spare_count = lost_count + 2 * SERVICE_COUNT * usize::from(options.has_move_faults);
+        // A lost zone may keep the addresses of a move's source, target and both replicas.
+        let spare_count = spare_count + 6 * SERVICE_COUNT * usize::from(options.has_zones);
         let last_port = 7000 + count_instances(options) + spare_count + environment.draw_index(2);
         let pool = format!("127.0.0.1:7000-{last_port}").parse().expect("valid pool");
         let hosts = agents.iter().map(|agent| Command::RegisterHost {
@@ -118,7 +124,7 @@ impl World {
             registration: HostRegistration {
                 pool,
                 max_instances: None,
-                failure_domain: None,
+                failure_domain: get_zone(&agent.host, options),
                 origin: None,
             },
         });
@@ -128,7 +134,9 @@ impl World {
         for command in hosts.chain(services) {
             environment.commit_command(command).expect("the set-up is valid");
         }
-        let gateways = (0..=environment.draw_index(3))
+        let gateway_count =
+            if options.has_zones { ZONE_COUNT } else { 1 + environment.draw_index(3) };
+        let gateways = (0..gateway_count)
             .map(|index| Gateway::new(format!("gateway{index}"), &mut environment))
             .collect();
         let (instances, disturbed_services, loss_oracle) = Default::default();
@@ -226,6 +234,11 @@ impl World {
 
     pub fn heal_faults(&mut self) {
         self.environment.control.replace_leader(self.environment.now_ms);
+        self.heal_nodes();
+    }
+
+    pub fn heal_nodes(&mut self) {
+        self.environment.partition = Default::default();
         self.gateways.iter_mut().for_each(|gateway| gateway.health = Health::default());
         self.agents.iter_mut().for_each(|agent| agent.health = Health::default());
         self.instances.values_mut().for_each(|instance| instance.health = Health::default());

@@ -25,7 +25,7 @@ use upgrade::Upgrade;
 
 use crate::{
     clients::Clients, control::Watch, environment::Environment, fault::Health, network::Socket,
-    world::SERVICE_COUNT,
+    world::SERVICE_COUNT, zone_faults::get_zone,
 };
 
 pub struct Gateway {
@@ -139,6 +139,7 @@ impl Gateway {
         }
         let mut heartbeat = newest.take_heartbeat(self.incarnation, environment);
         self.predecessors.merge_heartbeat(&mut heartbeat, environment.now());
+        heartbeat.profile.failure_domain = get_zone(&self.name, environment.options);
         let mut workers = self.processes.iter().flat_map(|process| &process.workers);
         let is_applied = workers.all(|worker| worker.applied_version >= heartbeat.applied_version);
         assert!(

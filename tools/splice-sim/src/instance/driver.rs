@@ -32,6 +32,7 @@ impl Driver for InstanceDriver<'_> {
         }
         let listener = Listener {
             instance_id: placement.instance_id,
+            host: self.launch.host.clone(),
             accept_queue: Vec::new(),
             probe_queue: Vec::new(),
         };
@@ -50,11 +51,14 @@ impl Driver for InstanceDriver<'_> {
     fn connect_target(&mut self, target: &Placement) -> io::Result<InstanceSocket> {
         let listener = self.environment.network.get_mut(&target.private_address);
         let listener = listener.filter(|listener| listener.instance_id == target.instance_id);
-        Ok(listener.ok_or(io::ErrorKind::ConnectionRefused)?.connect_socket(None).into())
+        Ok(listener
+            .ok_or(io::ErrorKind::ConnectionRefused)?
+            .connect_instance(&self.launch.host)
+            .into())
     }
 
     fn start_probes(&mut self, path: &ProbePath, responder: ProbeResponder) -> io::Result<()> {
-        self.outbox.probes = Some(Probes::new(*path, responder));
+        self.outbox.probes = Some(Probes::new(*path, responder, self.launch.host.clone()));
         Ok(())
     }
 
@@ -123,8 +127,9 @@ pub(super) struct InstanceSocket {
 impl InstanceSocket {
     pub fn poll_network(&mut self, health: &Health, environment: &mut Environment) {
         let is_cut = |direction| health.is_data_cut(direction, environment.now_ms);
-        self.is_cut_off = is_cut(Direction::Outbound);
-        self.is_input_cut = is_cut(Direction::Inbound);
+        let (partition, Socket { node, peer_node, .. }) = (&environment.partition, &self.socket);
+        self.is_cut_off = is_cut(Direction::Outbound) || partition.is_path_cut(node, peer_node);
+        self.is_input_cut = is_cut(Direction::Inbound) || partition.is_path_cut(peer_node, node);
         if self.is_open && !self.is_input_cut {
             self.is_open = self.socket.receive_bytes(environment) && !health.should_break_links;
             self.is_reset = health.should_break_links;

@@ -16,11 +16,12 @@ pub(super) struct Probes {
     pub answer_time: Option<Instant>,
     path: ProbePath,
     responder: ProbeResponder,
+    host: String,
 }
 
 impl Probes {
-    pub fn new(path: ProbePath, responder: ProbeResponder) -> Self {
-        Self { is_probe_due: false, answer_time: None, path, responder }
+    pub fn new(path: ProbePath, responder: ProbeResponder, host: String) -> Self {
+        Self { is_probe_due: false, answer_time: None, path, responder, host }
     }
 
     pub fn exchange_datagrams(&mut self, health: &Health, environment: &mut Environment) {
@@ -48,6 +49,7 @@ impl Probes {
         if !health.is_data_cut(Direction::Outbound, environment.now_ms)
             && !environment.draw_bool(LOSS_PROBABILITY)
             && let Some(listener) = environment.network.get_mut(&self.path.peer_address)
+            && !environment.partition.is_path_cut(&self.host, &listener.host)
         {
             listener.probe_queue.push((self.path.key, is_answer));
         }
