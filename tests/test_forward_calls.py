@@ -108,6 +108,22 @@ def test_files_are_renamed_and_linked_across_directories(cluster: Cluster, direc
         assert client.evaluate("Path('renamed').read_text()") == "text"
 
 
+def test_file_stays_open_and_mapped_through_a_rename_and_a_move(
+    cluster: Cluster, directory: Path
+) -> None:
+    with connect_to_new_server(cluster, "open") as client:
+        client.execute(f"file = open({str(directory / 'open')!r}, 'w+b', 0); file.write(b'ab')")
+        client.execute("import mmap; mapping = mmap.mmap(file.fileno(), 2)")
+        client.execute("os.rename(file.name, 'renamed')")
+        client.execute(
+            f"other = open('other', 'wb', 0); os.rename('other', {str(directory / 'other')!r})"
+        )
+        cluster.run_command("move", "open")
+        client.execute("file.write(b'c'); mapping[:1] = b'A'; other.write(b'text')")
+        assert (directory / "other").read_text() == "text"
+        assert client.evaluate("Path('renamed').read_text()") == "Abc"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only a root agent's server can change its user")
 def test_rename_has_the_rights_of_its_caller(cluster: Cluster, directory: Path) -> None:
     with connect_to_new_server(cluster, "rights") as client:

@@ -1,49 +1,76 @@
-"""A move never costs a server a row that SQLite has committed."""
-
-from collections.abc import Iterator
+"""SQLite relies on inode numbers, and a move never costs a server a row that it has committed."""
 
 import pytest
 
-from cluster import Cluster
-from forwarded_server import (
-    EvaluatingClient,
-    build_evaluating_command,
-    create_tcp_service,
-    run_unprivileged_cluster,
+from forwarded_server import EvaluatingClient, build_evaluating_command
+from separate_hosts import (
+    SeparateHosts,
+    allocate_service_name,  # noqa: F401
+    run_separate_hosts,  # noqa: F401
 )
 
 STARTUP = """
-import sqlite3
-def open_database():
-    return sqlite3.connect("rows.db", isolation_level=None)
+import sqlite3, subprocess, sys
+def open_database(timeout=30):
+    connection = sqlite3.connect(path, timeout, isolation_level=None)
+    connection.execute("pragma synchronous=off")
+    return connection
 def insert_row(connection, value):
     connection.execute("insert into rows values (?)", [value])
     return connection
+def is_locked():
+    try:
+        open_database(0).execute("begin immediate")
+    except sqlite3.OperationalError as error:
+        return "locked" in str(error)
+"""
+# Until its input ends, it alternates between a lasting connection and a new one for each row.
+WRITER = """
+import select, sqlite3, sys
+connect = lambda: sqlite3.connect(sys.argv[1], 30, isolation_level=None)
+lasting, count = connect(), 0
+while not select.select([0], [], [], 0.005)[0]:
+    connection = connect() if count % 2 else lasting
+    connection.executescript(f"pragma synchronous=off; insert into rows values ({count})")
+    count += 1
+print(count)
 """
 
 
-@pytest.fixture(scope="module")
-def cluster() -> Iterator[Cluster]:
-    with run_unprivileged_cluster("--control-nodes=1", "--gateways=1") as running_cluster:
-        yield running_cluster
+def connect_to_database(hosts: SeparateHosts, name: str, path: str, mode: str) -> EvaluatingClient:
+    command = build_evaluating_command(startup=STARTUP)
+    port = hosts.cluster.create_service(name, "tcp", command=command)["tcp"]
+    client = EvaluatingClient((hosts.cluster.gateways[0].public_ip, port))
+    client.execute(f"path = {path!r}; first = open_database()")
+    client.execute(f"first.executescript('pragma journal_mode={mode}; create table rows(value)')")
+    return client
+
+
+@pytest.mark.parametrize(("mode", "path"), [("wal", "rows.db"), ("delete", "/tmp/any name")])
+def test_open_transaction_moves(hosts: SeparateHosts, name: str, mode: str, path: str) -> None:
+    with connect_to_database(hosts, name, path, mode) as client:
+        for value in 1, 4:
+            client.execute(f"first.execute('begin immediate'); insert_row(first, {value})")
+            hosts.move_service(name)
+            assert client.evaluate("is_locked()")
+            client.execute("first.execute('commit')")
+            # With another inode number, this connection would delete the log of the first.
+            client.execute(f"insert_row(open_database(), {value + 1}).close()")
+            client.execute(f"insert_row(first, {value + 2})")
+        rows = client.evaluate("open_database().execute('select value from rows').fetchall()")
+        assert rows == [(value,) for value in range(1, 7)]
+        client.execute("os.unlink(path)")
 
 
 @pytest.mark.parametrize("mode", ["wal", "delete"])
-def test_open_database_refuses_moves_until_it_is_closed(cluster: Cluster, mode: str) -> None:
-    address = create_tcp_service(cluster, mode, build_evaluating_command(startup=STARTUP))
-    with EvaluatingClient(address) as client:
-        schema = f"pragma journal_mode={mode}; create table rows(value)"
-        client.execute(f"first = open_database(); first.executescript({schema!r})")
-        client.execute("insert_row(first, 1)")
-        result = cluster.run_command("move", mode, check=False)
-
-        # On a copy of the file, the second connection would delete the log of the first.
-        client.execute("insert_row(open_database(), 2).close(); insert_row(first, 3)")
-        read_rows = "open_database().execute('select value from rows').fetchall()"
-        assert client.evaluate(read_rows) == [(1,), (2,), (3,)]
-        assert "/splice-service/rows.db open in SQLite" in result.stdout + result.stderr
-
-        client.execute("import gc; first.close(); gc.collect()")
-        cluster.run_command("move", mode)
-        client.execute("insert_row(open_database(), 4).close()")
-        assert client.evaluate(read_rows) == [(1,), (2,), (3,), (4,)]
+def test_writing_processes_lose_no_row(hosts: SeparateHosts, name: str, mode: str) -> None:
+    with connect_to_database(hosts, name, "rows", mode) as client:
+        start = f"subprocess.Popen([sys.executable, '-c', {WRITER!r}, path], stdin=-1, stdout=-1)"
+        client.execute(f"writers = [{start} for _ in range(3)]")
+        for _ in range(4):
+            hosts.move_service(name)
+        counts = client.evaluate("[int(writer.communicate()[0]) for writer in writers]")
+        assert min(counts) > 0
+        rows = client.evaluate("first.execute('select value from rows order by 1').fetchall()")
+        assert rows == sorted((value,) for count in counts for value in range(count))
+        assert client.evaluate("first.execute('pragma integrity_check').fetchall()") == [("ok",)]

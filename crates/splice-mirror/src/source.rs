@@ -16,8 +16,8 @@ use rustix::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Attributes, Change, DirectoryId, Kind, MAX_ATTRIBUTE_BYTES, MirrorError, MirrorRecord,
-    list_user_attributes,
+    Attributes, Change, DirectoryId, FileIdentity, Kind, MAX_ATTRIBUTE_BYTES, MirrorError,
+    MirrorRecord, list_user_attributes,
 };
 
 const BLOCK_BYTES: usize = 64 << 10;
@@ -37,6 +37,7 @@ pub struct MirrorSource {
 
 struct Node {
     kind: Kind,
+    device: u64,
     inode: u64,
     /// Changes whenever the target's file is a new one.
     file_id: u64,
@@ -81,7 +82,7 @@ impl MirrorSource {
         let mut changed_paths = Vec::new();
         for (path, (kind, metadata)) in &listing {
             if !self.nodes.contains_key(path) {
-                self.send_creation(path, kind, metadata.ino(), send)?;
+                self.send_creation(path, kind, (metadata.dev(), metadata.ino()), send)?;
                 touched_directories.extend(path.parent().map(Path::to_owned));
             }
             let node = self.nodes.get_mut(path).expect("the node was inserted above");
@@ -120,6 +121,13 @@ impl MirrorSource {
     /// `inode`. Descriptors of the target's file stay valid while the number does not change.
     pub fn get_file_id(&self, path: &Path, inode: u64) -> Option<u64> {
         self.nodes.get(path).filter(|node| node.inode == inode).map(|node| node.file_id)
+    }
+
+    /// Returns a relative path that the file `identity` had in the last round.
+    pub fn find_path(&self, identity: FileIdentity) -> Option<&Path> {
+        self.nodes.get(Path::new("")).filter(|root| root.device == identity.0)?;
+        let mut nodes = self.nodes.iter();
+        nodes.find(|(_, node)| (node.device, node.inode) == identity).map(|(path, _)| &**path)
     }
 
     fn list_entries(&self) -> Result<Listing, MirrorError> {
@@ -205,15 +213,15 @@ impl MirrorSource {
         &mut self,
         path: &Path,
         kind: &Kind,
-        inode: u64,
+        (device, inode): FileIdentity,
         send: &mut Sender<'_, E>,
     ) -> Result<(), E> {
         self.next_file_id += 1;
         let (kind, file_id, block_hashes) = (kind.clone(), self.next_file_id, HashMap::new());
         if path.parent().is_some() {
-            send(path, Change::Create(kind.clone()))?;
+            send(path, Change::Create(kind.clone(), (device, inode)))?;
         }
-        let node = Node { kind, inode, file_id, version: None, length: 0, block_hashes };
+        let node = Node { kind, device, inode, file_id, version: None, length: 0, block_hashes };
         self.nodes.insert(path.into(), node);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Applies a source's records to an empty directory.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File, Permissions},
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink},
@@ -11,7 +11,8 @@ use std::{
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
 
 use crate::{
-    Attributes, Change, DirectoryId, Kind, MirrorError, MirrorRecord, list_user_attributes,
+    Attributes, Change, DirectoryId, FileIdentity, Kind, MirrorError, MirrorRecord,
+    list_user_attributes,
 };
 
 const OWNER_ACCESS: u32 = 0o700;
@@ -24,13 +25,21 @@ pub struct MirrorTarget {
     is_shared: bool,
     /// Relative paths. A directory precedes its entries.
     created_paths: BTreeSet<PathBuf>,
+    /// Each entry's own identity, and that of its original.
+    identities: BTreeMap<PathBuf, [FileIdentity; 2]>,
     /// The file of the latest write.
     open_file: Option<(PathBuf, File)>,
 }
 
 impl MirrorTarget {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, is_shared: false, created_paths: BTreeSet::new(), open_file: None }
+        Self {
+            root,
+            is_shared: false,
+            created_paths: BTreeSet::new(),
+            identities: BTreeMap::new(),
+            open_file: None,
+        }
     }
 
     pub fn apply(
@@ -39,6 +48,11 @@ impl MirrorTarget {
     ) -> Result<(), MirrorError> {
         let path = PathBuf::from(path);
         self.apply_change(&path, change).map_err(|error| MirrorError::Io { path, error })
+    }
+
+    /// Returns each entry's own identity, and that of its original. The directory itself is first.
+    pub fn list_identities(&self) -> impl Iterator<Item = [FileIdentity; 2]> {
+        self.identities.values().copied()
     }
 
     /// Keeps the files, and returns once they are durable. The program may run meanwhile.
@@ -55,17 +69,27 @@ impl MirrorTarget {
 
     fn apply_change(&mut self, path: &Path, change: Change) -> io::Result<()> {
         let full_path = self.resolve_path(path)?;
+        if matches!(change, Change::Remove) {
+            self.identities.remove(path);
+        }
         match change {
+            Change::Create(_, original) if self.is_shared => {
+                self.identities.insert(path.into(), [original; 2]);
+            }
             _ if self.is_shared => {}
             Change::Begin(id) => {
-                self.is_shared = id == DirectoryId::read(&self.root)?;
+                let own_id = DirectoryId::read(&self.root)?;
+                self.identities.insert(path.into(), [&own_id, &id].map(|it| (it.device, it.inode)));
+                self.is_shared = id == own_id;
                 if !self.is_shared && fs::read_dir(&self.root)?.next().is_some() {
                     return Err(io::Error::other("the target's directory is not empty"));
                 }
             }
-            Change::Create(kind) => {
+            Change::Create(kind, original) => {
                 run_with_access(get_parent(&full_path), || self.create_entry(&full_path, &kind))?;
                 self.created_paths.insert(path.into());
+                let metadata = full_path.symlink_metadata()?;
+                self.identities.insert(path.into(), [(metadata.dev(), metadata.ino()), original]);
             }
             Change::Remove => {
                 self.open_file = None;

@@ -176,6 +176,9 @@ impl Capture<'_> {
             host,
             clocks: self.clocks.take_sample(),
         })?;
+        if let Some(table) = self.program.monitor.identities.get() {
+            self.writer.send(&Record::Identities(table.clone()))?;
+        }
         if let Some(path) = &self.program.options.working_directory {
             self.files.set_directory(DirectorySource::open(&launch.root, path)?);
         }

@@ -7,6 +7,7 @@ mod convergence;
 mod descriptors;
 mod files;
 mod host;
+mod identities;
 mod last_pid;
 mod memory;
 mod parallel;

@@ -1,12 +1,13 @@
 //! A process of the program, and its files in `/proc`.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::os::fd::{OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use rustix::event::PollFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
@@ -104,6 +105,24 @@ impl Process {
     pub fn kill(&self) {
         // The only error is that the process has exited.
         let _ = process::pidfd_send_signal(&self.pidfd, Signal::KILL);
+    }
+}
+
+/// The memory of a thread with this id of the host, with the thread's own page protections.
+pub struct ThreadMemory(pub i32);
+
+impl ThreadMemory {
+    /// It may read less than `buffer` if an unmapped page follows.
+    pub fn read(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let remote = [RemoteIoVec { base: address as usize, len: buffer.len() }];
+        let pid = nix::unistd::Pid::from_raw(self.0);
+        Ok(process_vm_readv(pid, &mut [IoSliceMut::new(buffer)], &remote).map(drop)?)
+    }
+
+    pub fn write(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
+        let remote = [RemoteIoVec { base: address as usize, len: bytes.len() }];
+        let pid = nix::unistd::Pid::from_raw(self.0);
+        Ok(process_vm_writev(pid, &[IoSlice::new(bytes)], &remote).map(drop)?)
     }
 }
 

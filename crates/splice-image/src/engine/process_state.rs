@@ -178,7 +178,8 @@ fn push_process_queries(
         setting.take_if(|value| value == inherited);
     }
     let (pid, auxiliary_vector) = (process.pid, process.read_file("auxv")?);
-    let working_directory = process.read_link("cwd")?.into();
+    let options = launch.write_log.get_options();
+    let working_directory = options.normalize_path(&process.read_link("cwd")?).into_owned().into();
     let umask = stopped.status.parse_radix("Umask", 8)?;
     Ok(move |results: &BatchResults, timers, pending_signals| {
         let mut memory_bounds = MEMORY_BOUND_FIELDS.map(|number| stat[number]);

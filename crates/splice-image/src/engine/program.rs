@@ -97,9 +97,11 @@ impl ProgramState {
 
     /// Also returns the engine's and the hook's end of the channel to [`run_exec_hook`].
     fn create(
-        options: ProgramOptions,
+        mut options: ProgramOptions,
         cpu_features: BTreeSet<String>,
     ) -> io::Result<(Self, OwnedFd, OwnedFd)> {
+        options.host_working_directory =
+            options.host_working_directory.map(std::fs::canonicalize).transpose()?;
         LazyLock::force(&FILTER);
         let family = net::AddressFamily::UNIX;
         let (channel, hook_channel) =

@@ -17,6 +17,7 @@ use super::descriptors::table::TableUpdate;
 use super::descriptors::tcp_queues::ConnectionState;
 use super::files::{FileAttributes, FileId, FileReference, TemporaryRecord};
 use super::host::HostIdentity;
+use super::identities::{FileIdentity, IdentityTable};
 use super::memory::layout::LayoutUpdate;
 use super::memory::ranges::Range;
 use super::process_state::{ProcessState, Registrations};
@@ -72,6 +73,8 @@ pub enum Record {
     },
     /// Asks for the target's [`HostDifferences`](super::host::HostDifferences).
     CompareHosts,
+    /// How the source translates the identities of its files, which other records have.
+    Identities(IdentityTable),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +83,7 @@ pub struct FinalState {
     pub connections: Vec<ConnectionState>,
     pub locks: Vec<FileLock>,
     pub features: UsedFeatures,
-    pub temporary_paths: Vec<OsString>,
+    pub temporary_paths: Vec<(OsString, FileIdentity)>,
     pub clocks: ClockSample,
 }
 

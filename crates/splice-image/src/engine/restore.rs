@@ -13,6 +13,7 @@ use super::batch::{Batch, words};
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
 use super::files::{DirectoryTarget, FileResolver};
 use super::host::{HostIdentity, list_cpu_features};
+use super::identities::{TableBuilder, install_translation};
 use super::memory::pages::write_pages;
 use super::memory::vdso::VdsoRedirection;
 use super::process_state::ProcessState;
@@ -111,6 +112,7 @@ struct Restorer {
     files: FileResolver,
     directory: Option<DirectoryTarget>,
     descriptors: DescriptorRestorer,
+    identities: TableBuilder,
     clocks: ClockOffsets,
     xsave_length: usize,
     vdso: Option<VdsoRedirection>,
@@ -150,6 +152,7 @@ impl Restorer {
             program: Arc::new(program),
             skeleton,
             descriptors: DescriptorRestorer::default(),
+            identities: TableBuilder::default(),
             clocks: ClockOffsets::read(&root)?,
             xsave_length: get_extended_state(root.host_pid)?.len(),
             vdso: VdsoRedirection::plan(&host.vdso, &own_host.vdso)?,
@@ -216,6 +219,7 @@ impl Restorer {
                         .events
                         .send(TargetEvent::Reply(postcard::to_vec(&self.files.differences)?));
                 }
+                Record::Identities(table) => self.identities.source_table = table,
                 Record::Final(state) => return self.stage_image(state, input.events),
             }
         }
@@ -224,8 +228,16 @@ impl Restorer {
     fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
         let start = Instant::now();
         self.files.apply_attributes()?;
-        let paths = self.files.temporary.publish_files(state.temporary_paths)?;
+        self.directory.iter().for_each(|it| it.add_identities(&mut self.identities));
+        let paths =
+            self.files.temporary.publish_files(state.temporary_paths, &mut self.identities)?;
         self.program.get_launch()?.write_log.add_created_paths(paths.into_iter());
+        self.descriptors.add_identities(&self.skeleton, &mut self.identities)?;
+        let identities = self.identities.build();
+        if identities.is_active() {
+            install_translation(&mut self.skeleton, &identities)?;
+            let _ = self.program.monitor.identities.set(identities);
+        }
         let queues = self.descriptors.restore_connections(&self.skeleton, state.connections)?;
         let mut batches = self.skeleton.start_batches();
         for lock in &state.locks {

@@ -38,6 +38,8 @@ pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
             parse_mappings(&process.read_file("maps").unwrap_or_default()).unwrap_or_default()
         {
             let result = entry.classify().and_then(|kind| match kind {
+                // Only a freeze finds the path of a file that has left its mount.
+                MappingKind::File if entry.path == Path::new("/") => Ok(()),
                 MappingKind::File
                     if launch.write_log.classify_path(entry.path) == PathClass::Host =>
                 {

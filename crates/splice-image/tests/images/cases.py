@@ -1,5 +1,6 @@
 """Kernel state that must move exactly. Each case creates it, yields, and then uses it."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -287,6 +288,66 @@ def case_closed_and_in_memory_sqlite_databases() -> Case:
     for database in memory, sqlite3.connect("data.db"):
         database.executescript("insert into t values(8)")
         assert database.execute("select v from t").fetchall() == [(7,), (8,)]
+
+
+def list_identities(directory: str, fds: list[int]) -> list[object]:
+    """Ask in every way: through the C library's wrappers, and with raw system calls."""
+    results: list[object] = []
+    for entry in sorted(os.scandir(directory), key=lambda it: it.name):
+        path, status = entry.path.encode(), os.lstat(entry.path)
+        raw, wrapped, extended = ((ctypes.c_uint64 * 32)() for _ in range(3))
+        assert libc.syscall(6, path, raw) == 0
+        assert libc.statx(-100, path, 0x100, 0x7FF, wrapped) == 0
+        assert libc.syscall(332, -100, path, 0x100, 0x7FF, extended) == 0
+        answers = {(status.st_dev, status.st_ino), (raw[0], raw[1]), (raw[0], entry.inode())}
+        answers |= {
+            (os.makedev(it[17] & 0xFFFFFFFF, it[17] >> 32), it[4]) for it in (wrapped, extended)
+        }
+        assert len(answers) == 1, answers
+        results.append((entry.name, answers))
+    return [*results, *(os.fstat(fd)[1:3] for fd in fds), os.stat(directory)[1:3]]
+
+
+def case_file_identities() -> Case:
+    os.mkdir("directory")
+    os.symlink("directory", "link")
+    fds = [os.open(name, os.O_RDWR | os.O_CREAT) for name in ("open", "deleted")]
+    os.link("open", "second name")
+    os.unlink("deleted")
+    expected = list_identities(".", fds)
+    yield
+    assert list_identities(".", fds) == expected
+    assert subprocess.check_output(["stat", "-c%d %i", "open"]).split() == [
+        b"%d" % number for number in (os.fstat(fds[0]).st_dev, os.fstat(fds[0]).st_ino)
+    ]
+    # On one machine, new files get the numbers that the source's files had.
+    for index in range(50):
+        os.mkdir(f"new {index}")
+    statuses = [*map(os.lstat, os.listdir()), os.stat(".")]
+    assert {it.st_dev for it in statuses} == {statuses[-1].st_dev}
+    assert len({it.st_ino for it in statuses}) == len(statuses) - 1  # One file has two names.
+
+
+def case_open_sqlite_databases() -> Case:
+    import sqlite3
+
+    def connect(name: str) -> sqlite3.Connection:
+        return sqlite3.connect(name, timeout=0, isolation_level=None)
+
+    connections = {mode: connect(mode) for mode in ("wal", "delete")}
+    for mode, first in connections.items():
+        first.executescript(f"pragma journal_mode={mode}; create table t(v)")
+        first.executescript("begin immediate; insert into t values(1)")
+    yield
+    for mode, first in connections.items():
+        second = connect(mode)
+        with contextlib.suppress(sqlite3.OperationalError):  # The database is locked.
+            second.execute("insert into t values(0)")
+        first.execute("commit")
+        second.execute("insert into t values(2)")
+        second.close()
+        first.execute("insert into t values(3)")
+        assert connect(mode).execute("select v from t").fetchall() == [(1,), (2,), (3,)]
 
 
 def case_epoll_modes() -> Case:

@@ -8,11 +8,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::host::{Host, wait_until};
 
-/// Lines of `status` and `fdinfo` with statistics, the host's ids, or running timers.
+/// Lines of `status` and `fdinfo` with statistics, the host's ids, or running timers. The last two
+/// count the translation of file identities, and the mappings are compared one by one.
 #[rustfmt::skip]
 const IGNORED_FIELDS: &[&str] = &[
     "VmPeak", "VmHWM", "VmRSS", "Rss", "VmPTE", "VmSwap", "FDSize", "SigQ", "Ngid", "voluntary_",
     "nonvoluntary_", "mnt_id", "ino", "eventfd-id", "it_value", "settime flags",
+    "Seccomp_filters", "VmSize",
 ];
 const IDENTICAL_FILES: &[&str] =
     &["auxv", "cmdline", "environ", "limits", "timers", "oom_score_adj", "coredump_filter"];
@@ -53,6 +55,8 @@ fn read_fields(path: &str) -> Vec<String> {
 /// The link of a socket or a pipe ends in an inode number of the host.
 fn read_link(path: &str) -> String {
     let target = fs::read_link(path).unwrap_or_default().display().to_string();
+    // A deleted file becomes a memfd with the same name.
+    let target = target.replace("/memfd:/", "/");
     target
         .trim_end_matches(|character: char| {
             character.is_ascii_digit() && target.ends_with(']') || character == ']'
@@ -142,7 +146,9 @@ fn describe_mappings(directory: &str) -> Vec<String> {
     }
     let Ok(memory) = fs::File::open(format!("{directory}/mem")) else { return Vec::new() };
     let mut lines = Vec::new();
-    for (start, end, attributes) in mappings {
+    for (start, end, attributes) in
+        mappings.into_iter().filter(|it| !it.2.contains("splice-identities"))
+    {
         lines.push(format!("mapping {start:x}-{end:x} {attributes}"));
         let is_reservation = attributes.starts_with("---") && end - start > MAX_HIDDEN_BYTES;
         if !is_reservation && !attributes.contains("[vvar") {

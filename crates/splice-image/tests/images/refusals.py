@@ -57,31 +57,6 @@ def refusal_of_lock_on_host_file() -> Refusal:
         yield "a lock on /etc/passwd"
 
 
-def refusal_of_open_sqlite_database() -> Refusal:
-    import sqlite3
-
-    database = sqlite3.connect("rows")
-    database.executescript("pragma journal_mode=wal; create table t(v)")
-    yield "/rows open in SQLite"
-
-
-def refusal_of_sqlite_log_without_database_header() -> Refusal:
-    import sqlite3
-
-    database = sqlite3.connect("encrypted")
-    database.executescript("pragma journal_mode=wal; create table t(v)")
-    with open("encrypted", "r+b") as file:
-        file.write(os.urandom(16))
-    yield "/encrypted-shm open in SQLite"
-
-
-def refusal_of_empty_sqlite_database() -> Refusal:
-    import sqlite3
-
-    _database = sqlite3.connect("empty.db")
-    yield "/empty.db open in SQLite"
-
-
 def refusal_of_stopped_child() -> Refusal:
     if (pid := os.fork()) == 0:
         time.sleep(1000)

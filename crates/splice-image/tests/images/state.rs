@@ -8,6 +8,14 @@ use crate::{host::Fault, python::Python};
 const FREEZE_ONLY_REFUSALS: [&str; 2] =
     ["refusal_of_unix_socket_in_host_directory", "refusal_of_descriptor_in_transit"];
 
+/// The first move of a program with files patches its C library, so these start after such a move.
+const CASES_WITH_FILES: [&str; 4] = [
+    "case_files_and_locks",
+    "case_closed_and_in_memory_sqlite_databases",
+    "case_file_identities",
+    "case_open_sqlite_databases",
+];
+
 fn assert_unchanged(python: &mut Python, step: &str, action: impl FnOnce(&mut Python)) {
     let changes = python.list_changes(action);
     assert!(changes.is_empty(), "{step} changed the program:\n{}", changes.join("\n"));
@@ -16,6 +24,10 @@ fn assert_unchanged(python: &mut Python, step: &str, action: impl FnOnce(&mut Py
 /// The second move starts from a restored program.
 pub fn check_case(name: &str) {
     let mut python = Python::start();
+    if CASES_WITH_FILES.contains(&name) {
+        python.evaluate("open('first', 'w').close()");
+        python.host.move_program();
+    }
     let changes =
         python.list_changes(|python| drop(python.evaluate(&format!("next(case := {name}())"))));
     // Running any code changes the content of memory.

@@ -10,7 +10,7 @@ pub mod options;
 mod pipes;
 pub mod restore;
 pub mod scan;
-mod sqlite;
+
 pub mod support;
 pub mod table;
 mod tcp;
@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use self::options::OptionValue;
 use super::files::FileId;
+use super::identities::FileIdentity;
 
 /// A pid in the program's namespace, and a descriptor of that process.
 pub type SlotKey = (i32, RawFd);
@@ -73,6 +74,7 @@ pub enum Object {
     File {
         id: FileId,
         offset: u64,
+        identity: FileIdentity,
     },
     Epoll,
     EventFd {

@@ -237,7 +237,11 @@ impl Scanner<'_> {
             Kind::Path(path) => {
                 let link = process.get_path(&format!("fd/{fd}"));
                 let id = self.files.add_open_file(&path, &link, Some((file, flags)))?;
-                Object::File { id, offset: rustix::fs::tell(file).unwrap_or(0) }
+                Object::File {
+                    id,
+                    offset: rustix::fs::tell(file).unwrap_or(0),
+                    identity: (scanned.device, inode),
+                }
             }
             Kind::Socket
                 if get_option::<i32>(file, libc::SOL_SOCKET, libc::SO_DOMAIN)? == libc::AF_UNIX =>

@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use rustix::fs::{OFlags, SealFlags, major, minor};
 
-use super::sqlite::is_sqlite_database;
 use crate::Cause;
-use crate::engine::files::{MAX_CONTENT_BYTES, PathClass, WriteLog, check_path_exists, is_deleted};
+use crate::engine::files::{
+    MAX_CONTENT_BYTES, PathClass, WriteLog, check_path_exists, has_lost_path, is_deleted,
+};
 use crate::engine::process::{Fields, Process};
 use crate::engine::program::Launch;
 
@@ -93,12 +94,14 @@ pub fn classify_descriptor(
             format!("{}, which allows sealing", path.display())
         }
         [b'/', ..] => {
-            match check_file(&path, metadata, &read_information()?, write_log.classify_path(&path))?
-            {
+            // The freeze looks for its other name among the files that move.
+            let has_other_name = has_lost_path(&path, &process.get_path(&name), metadata);
+            let class = match has_other_name {
+                true => PathClass::WorkingDirectory,
+                false => write_log.classify_path(&path),
+            };
+            match check_file(&path, metadata, &read_information()?, class)? {
                 Some(description) => description,
-                None if is_sqlite_database(&path, &process.get_path(&name), metadata) => {
-                    format!("{} open in SQLite, which relies on its inode number", path.display())
-                }
                 None => return Ok(Kind::Path(path)),
             }
         }
@@ -139,7 +142,11 @@ fn check_file(
         _ if is_unnamed && metadata.len() > MAX_CONTENT_BYTES => {
             format!("{name}, which exceeds {MAX_CONTENT_BYTES} bytes")
         }
-        _ if !is_unnamed && let Err(description) = check_path_exists(path) => description,
+        _ if !metadata.is_file()
+            && let Err(description) = check_path_exists(path) =>
+        {
+            description
+        }
         _ if metadata.file_type().is_fifo() => format!("the named pipe {name}"),
         _ if !metadata.is_file() && !metadata.is_dir() => format!("the special file {name}"),
         _ if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && class == PathClass::Host => {

@@ -14,11 +14,12 @@ use super::hashes::{FileVersion, get_version};
 use super::shared_memory::SharedMemoryCopier;
 use super::{
     DirectorySource, FileId, FileReference, MAX_CONTENT_BYTES, PathClass, TemporarySource,
-    WriteLog, is_deleted,
+    WriteLog, check_path_exists, has_lost_path, is_deleted,
 };
 use crate::Cause;
 use crate::engine::batch::Tracee;
 use crate::engine::host::HostDifferences;
+use crate::engine::identities::{FileIdentity, get_identity};
 use crate::engine::memory::mappings::{MappingKind, MapsEntry, parse_mappings};
 use crate::engine::process::Process;
 use crate::engine::program::ProgramState;
@@ -96,6 +97,7 @@ impl<'a> FileCatalog<'a> {
 
     /// Returns `None` for a file that is neither in the working directory nor temporary.
     fn add_moved_file(&self, path: &Path, inode: u64) -> Result<Option<FileId>> {
+        let path = &*self.program.options.normalize_path(path);
         if self.write_log.classify_path(path) == PathClass::Temporary {
             let (directory_index, id) = self.temporary.lock().find_file_id(path, inode)?;
             let reference = || Ok(FileReference::Temporary { path: path.into(), directory_index });
@@ -104,6 +106,24 @@ impl<'a> FileCatalog<'a> {
         let id = self.directory.lock().as_ref().and_then(|it| it.find_file_id(path, inode));
         let reference = || Ok(FileReference::Moved { path: path.into() });
         id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
+    }
+
+    /// Finds a file that moves under another name than the one by which the program has opened it.
+    fn add_renamed_file(&self, identity: FileIdentity) -> Result<Option<FileId>> {
+        let path = self.directory.lock().as_ref().and_then(|it| it.find_path(identity));
+        match path.or_else(|| self.temporary.lock().find_path(identity)) {
+            Some(path) => self.add_moved_file(&path, identity.1),
+            None => Ok(None),
+        }
+    }
+
+    /// `sem_open`, for example, maps a file, links it, and removes its first name.
+    fn add_renamed_mapping(&self, entry: &MapsEntry) -> Result<Option<FileId>> {
+        let has_lost_path = is_deleted(entry.path) || entry.path == Path::new("/");
+        entry
+            .get_identity()
+            .filter(|_| has_lost_path)
+            .map_or(Ok(None), |it| self.add_renamed_file(it))
     }
 
     /// Lets the target compare the host's files that `processes` map with its own.
@@ -130,7 +150,9 @@ impl<'a> FileCatalog<'a> {
                 let link = process.get_path(&name);
                 if let Ok(path) = process.read_link(&name)
                     && (is_deleted(&path) || differing_paths.lock().contains(&path))
-                    && std::fs::metadata(&link).is_ok_and(|metadata| metadata.is_file())
+                    && std::fs::metadata(&link).is_ok_and(|metadata| {
+                        metadata.is_file() && !has_lost_path(&path, &link, &metadata)
+                    })
                 {
                     let _ = self.add_open_file(&path, &link, None);
                 }
@@ -149,6 +171,9 @@ impl<'a> FileCatalog<'a> {
     }
 
     pub fn add_mapped_file(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        if let Some(id) = self.add_renamed_mapping(entry)? {
+            return Ok(id);
+        }
         if is_deleted(entry.path) {
             return self.add_private_mapping(process, entry);
         }
@@ -226,6 +251,9 @@ impl<'a> FileCatalog<'a> {
 
     /// The next [`Self::send_shared_memory`] reads the content through this mapping.
     pub fn add_shared_memory(&self, process: &Process, entry: &MapsEntry) -> Result<FileId> {
+        if let Some(id) = self.add_renamed_mapping(entry)? {
+            return Ok(id);
+        }
         let id = self.add_unnamed_file(entry.path, entry.inode)?;
         self.shared_memory.lock().add_mapping(id, process.pid, entry);
         Ok(id)
@@ -246,6 +274,18 @@ impl<'a> FileCatalog<'a> {
     ) -> Result<FileId> {
         let is_writable =
             descriptor.is_some_and(|(_, flags)| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
+        let metadata = std::fs::metadata(link)?;
+        if has_lost_path(path, link, &metadata) {
+            if let Some(id) = self.add_renamed_file(get_identity(&metadata))? {
+                return Ok(id);
+            }
+            if descriptor.is_some() {
+                let description = check_path_exists(path).err();
+                bail!(Cause::Descriptor(description.unwrap_or(
+                    "a file that it has renamed to a directory that does not move".into()
+                )));
+            }
+        }
         if is_deleted(path) || !is_writable && self.differing_paths.lock().contains(path) {
             let refuse = |error| {
                 Cause::Descriptor(format!("{}, which cannot be read: {error}", path.display()))
@@ -259,7 +299,6 @@ impl<'a> FileCatalog<'a> {
             });
             return self.add_content(path, file.map_err(refuse)?, is_writable);
         }
-        let metadata = std::fs::metadata(link)?;
         if let Some(id) = self.add_moved_file(path, metadata.ino())? {
             return Ok(id);
         }

@@ -10,6 +10,7 @@ use rustix::fs::OFlags;
 use splice_mirror::{MirrorError, MirrorRecord, MirrorSource, MirrorTarget};
 
 use crate::Cause;
+use crate::engine::identities::{FileIdentity, TableBuilder};
 use crate::engine::process::Process;
 use crate::engine::records::{Record, RecordWriter};
 
@@ -45,6 +46,10 @@ impl DirectorySource {
         self.mirror.send_changes(mapped_inodes, send_record).map_err(convert_mirror_error)
     }
 
+    pub fn find_path(&self, identity: FileIdentity) -> Option<PathBuf> {
+        Some(self.path.join(self.mirror.find_path(identity)?))
+    }
+
     /// Returns `None` for a path outside. Only a running program can have a file that the target lacks.
     pub fn find_file_id(&self, path: &Path, inode: u64) -> Option<Result<u64, Cause>> {
         let id = self.mirror.get_file_id(path.strip_prefix(&self.path).ok()?, inode);
@@ -60,6 +65,15 @@ impl DirectoryTarget {
 
     pub fn apply_record(&mut self, record: MirrorRecord) -> Result<()> {
         Ok(self.mirror.apply(record)?)
+    }
+
+    pub fn add_identities(&self, builder: &mut TableBuilder) {
+        let mut pairs = self.mirror.list_identities();
+        if let Some([own, source]) = pairs.next() {
+            builder.add_device(own, source);
+            builder.add_equivalent(own, source);
+        }
+        pairs.for_each(|[own, source]| builder.add_copy(own, source));
     }
 
     /// Keeps the files, and returns once they are durable.

@@ -67,6 +67,11 @@ pub fn is_outside_mount(path: &Path, link: &str) -> bool {
     path == Path::new("/") && get_inode(link) != get_inode(&format!("{link}/.."))
 }
 
+/// Returns whether the file at `link` in `/proc` has a name, but not the link's text `path`.
+pub fn has_lost_path(path: &Path, link: &str, metadata: &std::fs::Metadata) -> bool {
+    metadata.nlink() > 0 && (is_deleted(path) || is_outside_mount(path, link))
+}
+
 /// Takes a path from `/proc`. The error describes the file for a [`Cause`](crate::Cause).
 pub fn check_path_exists(path: &Path) -> Result<(), String> {
     match path.as_os_str().as_bytes().strip_suffix(DELETED_SUFFIX) {

@@ -1,5 +1,6 @@
 //! What a move does with the file at each path.
 
+use std::borrow::Cow;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +21,21 @@ pub enum PathClass {
 }
 
 impl ProgramOptions {
+    /// `/proc` shows the host's path for a file that was opened elsewhere, and then renamed into
+    /// the working directory. This returns the program's.
+    pub(crate) fn normalize_path<'a>(&self, path: &'a Path) -> Cow<'a, Path> {
+        let relative_path =
+            self.host_working_directory.as_ref().and_then(|it| path.strip_prefix(it).ok());
+        match self.working_directory.as_ref().zip(relative_path) {
+            Some((directory, relative_path)) => {
+                directory.iter().chain(relative_path).collect::<PathBuf>().into()
+            }
+            None => path.into(),
+        }
+    }
+
     pub(crate) fn classify_path(&self, path: &Path) -> PathClass {
+        let path = &*self.normalize_path(path);
         if self.working_directory.as_ref().is_some_and(|directory| path.starts_with(directory)) {
             return PathClass::WorkingDirectory;
         }

@@ -21,6 +21,7 @@ use super::directory::{convert_mirror_error, describe_changed_file};
 use super::paths::is_runtime_cache;
 use super::{RootDirectory, WriteLog};
 use crate::Cause;
+use crate::engine::identities::{FileIdentity, TableBuilder, get_identity};
 use crate::engine::process::Process;
 use crate::engine::records::{Record, RecordWriter};
 
@@ -98,8 +99,15 @@ impl TemporarySource {
         id.ok_or_else(|| describe_changed_file(path))
     }
 
-    pub fn list_paths(&self) -> Vec<OsString> {
-        self.paths.iter().map(Into::into).collect()
+    pub fn find_path(&self, identity: FileIdentity) -> Option<PathBuf> {
+        self.directories.iter().find_map(|it| Some(it.path.join(it.mirror.find_path(identity)?)))
+    }
+
+    pub fn list_paths(&self) -> Vec<(OsString, FileIdentity)> {
+        let root = self.log.get_root();
+        let add_identity =
+            |path: &PathBuf| Some((path.into(), get_identity(&root.find_metadata(path)?)));
+        self.paths.iter().filter_map(add_identity).collect()
     }
 
     /// Removes the files after the release, unless the target has the same directory.
@@ -194,7 +202,11 @@ impl TemporaryTarget {
 
     /// Makes the files durable and gives them their names. Returns those of `paths`, the source's
     /// list, that are the program's on this host: a directory may exist already.
-    pub fn publish_files(&mut self, paths: Vec<OsString>) -> Result<Vec<PathBuf>> {
+    pub fn publish_files(
+        &mut self,
+        paths: Vec<(OsString, FileIdentity)>,
+        identities: &mut TableBuilder,
+    ) -> Result<Vec<PathBuf>> {
         let mut foreign_paths = HashSet::new();
         for directory in self.directories.iter_mut().flatten() {
             directory.mirror.take().map(MirrorTarget::commit).transpose()?;
@@ -223,7 +235,16 @@ impl TemporaryTarget {
                 foreign_paths.insert(path);
             }
         }
-        Ok(paths.into_iter().map(PathBuf::from).filter(|it| !foreign_paths.contains(it)).collect())
+        let mut own_paths = Vec::new();
+        for (path, source) in paths.into_iter().map(|(path, source)| (PathBuf::from(path), source))
+        {
+            if let Some(own) = self.root.find_metadata(&path).as_ref().map(get_identity) {
+                identities.add_device(own, source);
+                identities.add_copy(own, source);
+            }
+            own_paths.extend(Some(path).filter(|it| !foreign_paths.contains(it)));
+        }
+        Ok(own_paths)
     }
 
     /// Keeps the published files.

@@ -12,6 +12,7 @@ use super::ranges::Range;
 use crate::Cause;
 use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, Tracee};
 use crate::engine::files::{MAX_CONTENT_BYTES, is_deleted};
+use crate::engine::identities::{FileIdentity, TABLE_ADDRESS};
 use crate::engine::process::Process;
 
 /// The mappings that the kernel creates, and that a restore moves to their old addresses.
@@ -98,6 +99,12 @@ impl MapsEntry<'_> {
         Err(Cause::Mapping(description))
     }
 
+    pub fn get_identity(&self) -> Option<FileIdentity> {
+        let (major, minor) = str::from_utf8(self.device).ok()?.split_once(':')?;
+        let [major, minor] = [major, minor].map(|text| u32::from_str_radix(text, 16).ok());
+        Some((rustix::fs::makedev(major?, minor?), self.inode))
+    }
+
     pub fn is_shared(&self) -> bool {
         self.flags.contains(MappingFlags::SHARED)
     }
@@ -120,7 +127,8 @@ impl MapsEntry<'_> {
     }
 }
 
-/// Returns the program's mappings in ascending order, without the control area.
+/// Returns the program's mappings in ascending order, without the control area and the table of
+/// file identities.
 pub fn parse_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
     let mut entries: Vec<MapsEntry> = Vec::new();
     for line in text.split(|byte| *byte == b'\n') {
@@ -143,6 +151,7 @@ pub fn parse_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
         previous_end = previous_end.max(entry.range.1);
         entry.range.0 < entry.range.1.min(USER_ADDRESS_LIMIT)
             && !(CONTROL_ADDRESS..CONTROL_END).contains(&entry.range.0)
+            && entry.range.0 != TABLE_ADDRESS
     });
     Ok(entries)
 }

@@ -6,9 +6,10 @@ use std::sync::LazyLock;
 
 use libc::sock_filter as Instruction;
 use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
+use syscalls::Sysno;
 
 use super::rules::{ALLOWED_CALLS, Action, Condition, list_call_rules};
-use crate::engine::batch::CONTROL_ADDRESS;
+use crate::engine::batch::{Batch, CONTROL_ADDRESS, words};
 
 pub const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 // Offsets in `struct seccomp_data`.
@@ -41,6 +42,29 @@ fn compile_filter() -> Vec<Instruction> {
     }
     filter.extend(compile_action(Action::Report));
     filter
+}
+
+/// Appends the installation of a further filter, which reports `calls` unless they come from the
+/// 4 GiB at `exempt_address`.
+pub fn push_reporting_filter(batch: &mut Batch, calls: &[Sysno], exempt_address: u64) {
+    let mut filter = vec![load_word(NUMBER_OFFSET)];
+    for (index, call) in calls.iter().enumerate() {
+        filter.push(skip_if_equal(call.id() as u32, (calls.len() - index) as u8, 0));
+    }
+    filter.extend(compile_action(Action::Allow));
+    filter.push(load_word(INSTRUCTION_POINTER_HIGH_OFFSET));
+    filter.push(skip_if_equal((exempt_address >> 32) as u32, 0, 1));
+    filter.extend(compile_action(Action::Allow));
+    filter.extend(compile_action(Action::Report));
+    let encode = |it: &Instruction| {
+        [u32::from(it.code) | u32::from(it.jt) << 16 | u32::from(it.jf) << 24, it.k]
+    };
+    let address = batch.store(&Vec::from_iter(filter.iter().map(encode))[..]);
+    let program = batch.store(&words![filter.len(), address]);
+    let flags = libc::SECCOMP_FILTER_FLAG_TSYNC
+        | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+        | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    batch.push(Sysno::seccomp, words![libc::SECCOMP_SET_MODE_FILTER, flags, program]);
 }
 
 fn compile_case(conditions: &[Condition], action: Action) -> Vec<Instruction> {

@@ -13,6 +13,7 @@ use super::cross_mount::{is_linking_call, repeat_on_host};
 use super::filter::AUDIT_ARCH_X86_64;
 use super::observations::Observations;
 use super::writes::{is_writing_call, record_writing_call};
+use crate::engine::identities::{IDENTITY_CALLS, IdentityTable, translate_result};
 use crate::engine::program::Launch;
 use crate::engine::sys::ptrace::{
     deliver_signal, get_registers, get_reported_call, listen_for_continuation, set_registers,
@@ -24,6 +25,8 @@ use crate::engine::tracer::Stop;
 pub struct Monitor {
     pub launch: OnceLock<Launch>,
     pub observations: Mutex<Observations>,
+    /// It is set before a restored program runs.
+    pub identities: OnceLock<IdentityTable>,
     /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
     stopped_tids: Mutex<BTreeSet<i32>>,
 }
@@ -54,12 +57,13 @@ impl Monitor {
         let data = get_reported_call(tid)?;
         let call = Sysno::new(data.nr as usize).filter(|_| data.arch == AUDIT_ARCH_X86_64);
         match (call, self.launch.get()) {
+            (Some(call), _) if IDENTITY_CALLS.contains(&call) => {}
             (Some(call), Some(launch)) if is_writing_call(call) => {
                 record_writing_call(&launch.write_log, tid as u32, call, data.args)
             }
             _ => self.observations.lock().record_call(tid as u32, &data),
         }
-        if call.is_some_and(is_linking_call) {
+        if call.is_some_and(|call| is_linking_call(call) || IDENTITY_CALLS.contains(&call)) {
             return Ok(ptrace::syscall(Pid::from_raw(tid), None)?);
         }
         deliver_signal(tid, 0)
@@ -68,12 +72,18 @@ impl Monitor {
     /// Corrects the result of a call for which [`Self::start_call`] has requested a second stop.
     fn finish_call(&self, tid: i32) -> io::Result<()> {
         let mut registers = get_registers(tid)?;
-        if let (Some(call), Some(launch)) =
-            (Sysno::new(registers.orig_rax as usize), self.launch.get())
+        let (call, arguments) =
+            (Sysno::new(registers.orig_rax as usize), registers.get_arguments());
+        if let (Some(call), Some(table), Ok(result)) =
+            (call, self.identities.get(), registers.rax.try_into())
+            && IDENTITY_CALLS.contains(&call)
+        {
+            let _ = translate_result(table, tid, call, arguments, result);
+        }
+        if let (Some(call), Some(launch)) = (call, self.launch.get())
             && registers.rax == -i64::from(libc::EXDEV)
             && !self.observations.lock().has_own_sandbox
-            && let Some(result) =
-                repeat_on_host(&launch.write_log, tid as u32, call, registers.get_arguments())
+            && let Some(result) = repeat_on_host(&launch.write_log, tid as u32, call, arguments)
         {
             registers.rax = result.map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0);
             set_registers(tid, registers)?;

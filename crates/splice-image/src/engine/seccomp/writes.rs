@@ -1,16 +1,15 @@
 //! Finds the paths that a reported system call is about to change.
 
 use std::ffi::OsStr;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use nix::sys::uio::{RemoteIoVec, process_vm_readv};
-use nix::unistd::Pid;
 use syscalls::Sysno::{self, *};
 
 use crate::engine::files::{Operation, WriteLog, is_outside_mount};
 use crate::engine::memory::ranges::PAGE_SIZE;
+use crate::engine::process::ThreadMemory;
 
 /// The flags of `open` with which it can change a file.
 pub const WRITE_FLAGS: i32 = libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC;
@@ -181,8 +180,6 @@ impl CallDecoder<'_> {
     }
 
     fn read_memory(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let remote = [RemoteIoVec { base: address as usize, len: buffer.len() }];
-        let pid = Pid::from_raw(self.host_tid as i32);
-        Ok(process_vm_readv(pid, &mut [IoSliceMut::new(buffer)], &remote).map(drop)?)
+        ThreadMemory(self.host_tid as i32).read(address, buffer)
     }
 }

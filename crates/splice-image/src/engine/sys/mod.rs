@@ -7,6 +7,7 @@ pub mod memory;
 pub mod ptrace;
 pub mod scheduling;
 pub mod seccomp;
+pub mod stat_stub;
 
 use std::io;
 

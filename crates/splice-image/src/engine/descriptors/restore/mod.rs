@@ -4,7 +4,9 @@ mod connections;
 mod interests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll};
@@ -18,6 +20,7 @@ use super::tcp::{create_connected, create_unconnected, reset_connection, start_c
 use super::{Description, DescriptionId, Object, Slot, SlotKey, TcpPeer, reopen_descriptor, unix};
 use crate::engine::batch::{Batch, words};
 use crate::engine::files::FileResolver;
+use crate::engine::identities::{TableBuilder, get_identity};
 use crate::engine::process::open_pidfd;
 use crate::engine::program::ProgramState;
 use crate::engine::skeleton::Skeleton;
@@ -79,6 +82,20 @@ impl DescriptorRestorer {
             }
         }
         self.add_epoll_entries(skeleton, &update.entries)
+    }
+
+    /// Adds the open files. Those without a name are copies that nothing else lists.
+    pub fn add_identities(&self, skeleton: &Skeleton, builder: &mut TableBuilder) -> Result<()> {
+        for (id, description) in &self.table.descriptions {
+            if let Object::File { identity, .. } = description.object {
+                let metadata = File::from(self.duplicate(skeleton, *id)?).metadata()?;
+                match metadata.nlink() {
+                    0 => builder.add_copy(get_identity(&metadata), identity),
+                    _ => builder.add_equivalent(get_identity(&metadata), identity),
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn is_connected(&self, key: SlotKey) -> bool {
@@ -265,7 +282,7 @@ impl DescriptorRestorer {
                     stream.try_clone()?
                 }
             }
-            Object::File { id, offset } => {
+            Object::File { id, offset, .. } => {
                 let file = context.files.open_file(*id, flags)?;
                 if *offset != 0 {
                     rustix::fs::seek(&file, SeekFrom::Start(*offset))?;
