@@ -88,6 +88,7 @@ class Node:
     public_ip: str = ""
     namespace: str = ""
     restart_count: int = 0
+    helper_pid: int = 0
 
     def kill(self) -> None:
         """Send SIGKILL and wait for the process to exit."""

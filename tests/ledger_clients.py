@@ -76,6 +76,9 @@ class LineChannel:
         self._writer = writer
         self._input = b""
 
+    def get_local_port(self) -> int:
+        return int(self._writer.get_extra_info("sockname")[1])
+
     def write(self, data: bytes) -> None:
         self._writer.write(data)
 
@@ -156,6 +159,9 @@ class WebSocketChannel:
     """Messages on a stock client, which offers compression."""
 
     connection: websockets.asyncio.client.ClientConnection
+
+    def get_local_port(self) -> int:
+        return int(self.connection.local_address[1])
 
     async def send_request(self, request: bytes) -> None:
         await self.connection.send(request, text=len(request) % 2 == 0)

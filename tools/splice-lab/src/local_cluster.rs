@@ -31,6 +31,7 @@ pub struct LocalCluster {
     children: HashMap<String, Child>,
     /// The replaced gateway processes that are not known to have exited.
     predecessors: Vec<(Node, Child)>,
+    network_helpers: Vec<Child>,
     guard: ClusterGuard,
 }
 
@@ -38,7 +39,16 @@ impl LocalCluster {
     /// Runs `binary` as each of `specs`, whose directories exist under the guard's directory.
     pub fn start(guard: ClusterGuard, specs: &[NodeSpec], binary: &str) -> Result<Self> {
         let nodes = specs.iter().map(|spec| Node::new(guard.directory(), spec, binary)).collect();
-        let mut cluster = Self { nodes, children: HashMap::new(), predecessors: Vec::new(), guard };
+        let (children, predecessors, network_helpers) = Default::default();
+        let mut cluster = Self { nodes, children, predecessors, network_helpers, guard };
+        let nodes = cluster.nodes.iter_mut().zip(specs);
+        for (node, _) in nodes.filter(|(_, spec)| spec.config.contains_key("evacuation")) {
+            let command = [&node.command[..], &["--network-helper".to_owned()]].concat();
+            let log_file = node.log_file.with_file_name("network-helper.log");
+            let helper = spawn_member(cluster.guard.directory(), &command, &log_file)?;
+            node.helper_pid = Some(helper.id());
+            cluster.network_helpers.push(helper);
+        }
         specs.iter().try_for_each(|spec| cluster.start_node(&spec.name))?;
         Ok(cluster)
     }
@@ -124,6 +134,7 @@ impl LocalCluster {
     /// Leaves the cluster running after this process exits.
     pub fn detach(mut self) {
         self.children.clear();
+        self.network_helpers.clear();
         self.guard.detach();
     }
 }
@@ -132,6 +143,7 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         let predecessors = self.predecessors.iter_mut().map(|(_, child)| child);
         let mut children: Vec<_> = self.children.values_mut().chain(predecessors).collect();
+        children.extend(&mut self.network_helpers);
         for child in &mut children {
             let _ = child.kill();
         }

@@ -52,6 +52,9 @@ pub struct Node {
     pub public_ip: Option<IpAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub namespace: Option<String>,
+    /// The process of `command` with `--network-helper`, for a gateway that can be evacuated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub helper_pid: Option<u32>,
 }
 
 impl Manifest {
@@ -102,6 +105,7 @@ impl Node {
             control_address: spec.control_address(),
             public_ip: spec.public_ip,
             namespace: spec.namespace.clone(),
+            helper_pid: None,
         }
     }
 }

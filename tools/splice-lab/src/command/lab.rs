@@ -71,6 +71,9 @@ pub struct UpArguments {
     /// Number of private addresses that the hosts share. A small pool forces address reuse.
     #[arg(long, default_value_t = DEFAULT_POOL_SIZE, value_name = "N")]
     pool_size: usize,
+    /// Give each gateway a public address that `gateway evacuate` can move, and a network helper.
+    #[arg(long)]
+    evacuation: bool,
     #[command(flatten)]
     overrides: SettingArguments,
 }
@@ -99,6 +102,9 @@ fn start_lab(arguments: &UpArguments) -> Result<()> {
     );
     let mut topology =
         namespace::create_topology(&directory, arguments.counts, arguments.pool_size)?;
+    if arguments.evacuation {
+        namespace::enable_evacuation(&directory, &mut topology)?;
+    }
     topology.apply_settings(&arguments.overrides.settings)?;
     let network = namespace::create_network(&directory, &topology, arguments.client_groups)?;
     initialize_cluster(&directory, &topology, Purpose::Test)?;

@@ -7,6 +7,7 @@
 //! Each bracket is a bridge in the namespace `switch`. The machine's own namespace is not changed.
 
 mod filter;
+mod movable_ips;
 mod proxy_path;
 mod wiring;
 
@@ -21,6 +22,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use filter::{InstalledFilter, PacketFilter, remove_all_filters};
+pub use movable_ips::enable_evacuation;
 pub use proxy_path::{ProxyPath, ReceiveCores};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::{Deserialize, Serialize};

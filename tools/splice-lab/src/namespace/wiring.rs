@@ -7,7 +7,8 @@ use splice_init::topology::{NodeSpec, Topology};
 
 use super::{
     ANYCAST_PREFIX, OPERATOR, OPERATOR_INTERNET_IP, OPERATOR_PRIVATE_IP, ROUTER,
-    ROUTER_INTERNET_IP, ROUTER_PUBLIC_IP, SWITCH, run_in_namespace, run_ip_batch,
+    ROUTER_INTERNET_IP, ROUTER_PUBLIC_IP, SWITCH, movable_ips::get_link_ip, run_in_namespace,
+    run_ip_batch,
 };
 use crate::loopback::add_offset;
 
@@ -22,18 +23,25 @@ pub(super) struct Member {
     /// What selects this member and its like in a packet filter.
     role: String,
     interfaces: Vec<(&'static str, IpAddr)>,
+    /// An address on the loopback interface, to which the router has a route.
+    movable_ip: Option<IpAddr>,
     /// Arguments of `ip route add`.
     routes: Vec<String>,
 }
 
 pub(super) fn list_members(topology: &Topology, client_names: &[String]) -> Vec<Member> {
     let public_ips = topology.nodes.iter().filter_map(|node| node.public_ip);
-    let next_hops: Vec<String> = public_ips.map(|ip| format!("nexthop via {ip}")).collect();
+    let next_hops: Vec<String> =
+        public_ips.clone().map(|ip| format!("nexthop via {}", get_link_ip(ip))).collect();
+    let movable_ips = public_ips.filter(|&ip| get_link_ip(ip) != ip);
+    let mut routes = Vec::from_iter(movable_ips.map(|ip| format!("{ip} via {}", get_link_ip(ip))));
+    routes.push(format!("{ANYCAST_PREFIX} {}", next_hops.join(" ")));
     let router = Member {
         name: ROUTER.to_owned(),
         role: ROUTER.to_owned(),
         interfaces: vec![(INTERNET, ROUTER_INTERNET_IP.into()), (PUBLIC, ROUTER_PUBLIC_IP.into())],
-        routes: vec![format!("{ANYCAST_PREFIX} {}", next_hops.join(" "))],
+        movable_ip: None,
+        routes,
     };
     let mut operator = describe_client(OPERATOR, OPERATOR, OPERATOR_INTERNET_IP.into());
     operator.interfaces.push((PRIVATE, OPERATOR_PRIVATE_IP.into()));
@@ -60,10 +68,11 @@ fn describe_node(node: &NodeSpec) -> Member {
         name: node.name.clone(),
         role: node.role.to_string(),
         interfaces: vec![(PRIVATE, node.ip)],
+        movable_ip: node.public_ip.filter(|&ip| get_link_ip(ip) != ip),
         routes: Vec::new(),
     };
     if let Some(public_ip) = node.public_ip {
-        member.interfaces.push((PUBLIC, public_ip));
+        member.interfaces.push((PUBLIC, get_link_ip(public_ip)));
         member.routes.push(format!("default via {ROUTER_PUBLIC_IP}"));
         member.routes.push(format!("local {ANYCAST_PREFIX} dev lo"));
     }
@@ -75,6 +84,7 @@ fn describe_client(name: &str, role: &str, ip: IpAddr) -> Member {
         name: name.to_owned(),
         role: role.to_owned(),
         interfaces: vec![(INTERNET, ip)],
+        movable_ip: None,
         routes: vec![format!("default via {ROUTER_INTERNET_IP}")],
     }
 }
@@ -107,6 +117,7 @@ fn list_member_commands(member: &Member) -> Vec<String> {
             format!("link set dev {interface} up"),
         ]);
     }
+    commands.extend(member.movable_ip.map(|ip| format!("address add {ip} dev lo")));
     commands.extend(member.routes.iter().map(|route| format!("route add {route}")));
     commands
 }
