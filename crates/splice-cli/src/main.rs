@@ -38,7 +38,7 @@ enum Command {
     #[command(subcommand)]
     #[cfg(feature = "tools")]
     Lab(splice_lab::command::LabCommand),
-    /// Run a gateway, or list, drain and remove gateways.
+    /// Run a gateway, or list, drain, evacuate and remove gateways.
     #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
     #[command(arg_required_else_help = true)]
     Gateway {
@@ -49,6 +49,9 @@ enum Command {
         /// Take the listeners and connections over from the process that runs with the same data directory.
         #[arg(long, requires = "config")]
         upgrade: bool,
+        /// Run the gateway's network helper, which evacuations need. It needs CAP_NET_ADMIN and CAP_BPF.
+        #[arg(long, requires = "config", conflicts_with_all = ["upgrade", "check"])]
+        network_helper: bool,
     },
     /// Run a control node.
     Control(splice_control::command::ControlArguments),
@@ -122,7 +125,10 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
                 splice_examples::command::run_example(arguments)
             })
         }
-        Command::Gateway { command: None, node, upgrade } => {
+        Command::Gateway { command: None, node, network_helper: true, .. } => {
+            splice_gateway::command::run_network_helper(node.expect("clap requires --config"))
+        }
+        Command::Gateway { command: None, node, upgrade, .. } => {
             splice_gateway::command::run_gateway(node.expect("clap requires --config"), upgrade)
         }
         Command::Gateway { command: Some(command), .. } => {

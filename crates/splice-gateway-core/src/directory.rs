@@ -24,6 +24,8 @@ const MAX_ALPN_COUNT: usize = 64;
 /// The listen URLs of all services. The control thread writes it and the workers read it.
 pub struct Directory {
     public_ips: Vec<IpAddr>,
+    /// Any of their addresses may become one of `public_ips`, by an evacuation.
+    movable_networks: Vec<ipnet::IpNet>,
     entries: RwLock<Entries>,
     certificate_check: OnceLock<CertificateCheck>,
 }
@@ -82,9 +84,15 @@ impl Directory {
         let ips = public_ips.iter().map(IpAddr::to_canonical).filter(|ip| !ip.is_unspecified());
         Self {
             public_ips: ips.collect(),
+            movable_networks: Vec::new(),
             entries: RwLock::default(),
             certificate_check: OnceLock::new(),
         }
+    }
+
+    /// Lets the IP `0.0.0.0` of a listen URL also match each address of `networks`.
+    pub fn with_movable_networks(self, networks: Vec<ipnet::IpNet>) -> Self {
+        Self { movable_networks: networks, ..self }
     }
 
     /// Only the first call has an effect.
@@ -223,8 +231,10 @@ impl Directory {
         alpn: &'a [&'a [u8]],
     ) -> Dial<'a> {
         let ip = address.ip().to_canonical();
-        let mut public_ips = self.list_public_ips(ip).peekable();
-        let is_public_ip = public_ips.peek().is_none() || public_ips.any(|other| other == ip);
+        let movable = self.movable_networks.iter().filter(|it| it.addr().is_ipv4() == ip.is_ipv4());
+        let mut networks =
+            self.list_public_ips(ip).map(Into::into).chain(movable.copied()).peekable();
+        let is_public_ip = networks.peek().is_none() || networks.any(|it| it.contains(&ip));
         Dial { is_udp, address, is_public_ip, name, alpn }
     }
 

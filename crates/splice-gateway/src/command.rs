@@ -17,6 +17,16 @@ pub fn run_gateway(arguments: GatewayArguments, is_upgrade: bool) -> Result<()> 
     })
 }
 
+/// Runs the process that has the network capabilities for the evacuations of a gateway.
+pub fn run_network_helper(arguments: GatewayArguments) -> Result<()> {
+    run_with_queued_logging(arguments.log_format, |_| {
+        let config: Config = load_config(&arguments.config)?;
+        config.validate()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(crate::evacuation::run_helper(&config))
+    })
+}
+
 fn load_and_run(arguments: &GatewayArguments, is_upgrade: bool, log_queue: LogQueue) -> Result<()> {
     let config: Config = load_config(&arguments.config)?;
     config.validate()?;

@@ -73,6 +73,9 @@ pub struct Config {
     pub quic: QuicOptions,
     pub udp: UdpOptions,
     pub dns: crate::DnsOptions,
+    /// Off by default, because it needs a network helper and a hook for the operator's network. See
+    /// `journal/gateway-evacuation.md`.
+    pub evacuation: Option<crate::EvacuationOptions>,
 }
 
 /// The kernel interface for the small messages of TCP clients and links.
@@ -174,6 +177,7 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
         self.dns.validate()?;
+        self.evacuation.iter().try_for_each(|options| options.validate(self))?;
         splice_api::validate_name("group", &self.group)?;
         if let Some(domain) = &self.failure_domain {
             splice_api::validate_name("failure domain", domain)?;
@@ -264,6 +268,7 @@ impl Default for Config {
             quic: QuicOptions::default(),
             udp: UdpOptions::default(),
             dns: Default::default(),
+            evacuation: None,
         }
     }
 }

@@ -14,6 +14,7 @@ mod control;
 mod data_path;
 mod descriptors;
 mod dns;
+mod evacuation;
 mod hello;
 mod leg;
 mod links;
@@ -32,3 +33,4 @@ mod worker;
 
 pub use config::{CertificateFiles, Config, IoDriver, Limits, QuicOptions, Timeouts};
 pub use dns::DnsOptions;
+pub use evacuation::EvacuationOptions;

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     applied_versions::AppliedVersions,
+    evacuation,
     leg::{Core, Leg, Tunnel},
     links::{INPUT_BUFFER_LEN, LinkDriver},
     mailbox::Mailboxes,
@@ -50,6 +51,8 @@ pub(crate) enum Message {
     ResumeLinkSharing,
     /// Freeze after this turn, and send the tunnels to a successor.
     Export(ExportRequest),
+    /// Run this after the turn.
+    EvacuationTask(evacuation::Task),
     /// Reset every connection and end the thread.
     Stop,
 }
@@ -60,6 +63,7 @@ struct Requests {
     flush_reply: Option<oneshot::Sender<()>>,
     separation_reply: Option<oneshot::Sender<()>>,
     export: Option<ExportRequest>,
+    evacuation_tasks: Vec<evacuation::Task>,
 }
 
 /// An event loop. Each turn reads the links, serves every client that has work, and writes each
@@ -133,6 +137,7 @@ impl Worker {
                 metrics.io_uring_sockets.inc_by(socket_count - published_socket_count);
                 published_socket_count = socket_count;
             }
+            requests.evacuation_tasks.drain(..).for_each(|task| task(&mut self));
             if let Some(request) = requests.export.take() {
                 self.ring.iter().for_each(Ring::quiesce_sockets);
                 self.run_export(request);
@@ -219,6 +224,7 @@ impl Worker {
                 }
                 Message::ResumeLinkSharing => self.core.resume_link_sharing(),
                 Message::Export(request) => requests.export = Some(request),
+                Message::EvacuationTask(task) => requests.evacuation_tasks.push(task),
                 Message::Stop => {
                     self.quic.drop_attempts();
                     self.core.fail_all_clients(AbortReason::GatewayShutdown);

@@ -38,12 +38,18 @@ impl PendingAddresses {
         ips.iter().try_for_each(|&ip| change_route("replace", ip))?;
         Ok(pending)
     }
+
+    /// Deletes the routes for `ips`, which may be those of an earlier process.
+    pub fn delete_routes(ips: &[IpAddr]) {
+        // It fails for a route that does not exist.
+        ips.iter().for_each(|&ip| _ = change_route("delete", ip));
+    }
 }
 
 impl Drop for PendingAddresses {
     fn drop(&mut self) {
-        // Either fails only for what is already gone.
-        self.ips.iter().for_each(|&ip| _ = change_route("delete", ip));
+        Self::delete_routes(&self.ips);
+        // It fails only if the interface is gone.
         self.replaced_settings
             .iter()
             .for_each(|(path, value)| _ = fs::write(path, value.to_string()));

@@ -40,7 +40,7 @@ pub struct BackendState {
     /// The public port, if the clients are UDP flows. The driver transfers it beside this state.
     #[serde(skip)]
     pub udp_port: Option<u16>,
-    upstream: UpstreamState,
+    pub(super) upstream: UpstreamState,
     move_id: Option<MoveId>,
     time_since_holder_input: Option<Duration>,
     clients: Vec<ClientState>,
@@ -91,19 +91,21 @@ impl<L: Copy> WorkerCore<L> {
     /// Copies each backend that can move. Call [`Self::prepare_export`] and run the actions first.
     /// Afterwards, either continue as before or call [`Self::release_backends`].
     pub fn export_backends(&self) -> impl Iterator<Item = (BackendState, BackendKeys)> {
-        self.list_transferable_keys().into_iter().map(|(key, keys)| {
-            let Backend { service, upstream, move_id, class, .. } = &self.backends[key];
-            let clients = keys.clients.iter().map(|&key| &self.clients[key]);
-            let state = BackendState {
-                service_id: service.id,
-                udp_port: if let BackendClass::Udp(port) = *class { Some(port) } else { None },
-                upstream: upstream.export_state(self.now),
-                move_id: *move_id,
-                time_since_holder_input: service.last_holder_input.lock().map(|it| self.now - it),
-                clients: clients.map(|client| export_client(client, self.now)).collect(),
-            };
-            (state, keys)
-        })
+        let all_keys = self.list_transferable_keys().into_iter();
+        all_keys.map(|(key, keys)| (self.export_backend(key, &keys), keys))
+    }
+
+    pub(super) fn export_backend(&self, key: ServiceKey, keys: &BackendKeys) -> BackendState {
+        let Backend { service, upstream, move_id, class, .. } = &self.backends[key];
+        let clients = keys.clients.iter().map(|&key| &self.clients[key]);
+        BackendState {
+            service_id: service.id,
+            udp_port: if let BackendClass::Udp(port) = *class { Some(port) } else { None },
+            upstream: upstream.export_state(self.now),
+            move_id: *move_id,
+            time_since_holder_input: service.last_holder_input.lock().map(|it| self.now - it),
+            clients: clients.map(|client| export_client(client, self.now)).collect(),
+        }
     }
 
     /// Forgets what [`Self::export_backends`] has copied. The drivers drop the returned links and
@@ -111,16 +113,20 @@ impl<L: Copy> WorkerCore<L> {
     pub fn release_backends(&mut self) -> BackendKeys {
         let mut released = BackendKeys::default();
         for (key, keys) in self.list_transferable_keys() {
-            for &client in &keys.clients {
-                self.set_client_timer(client, None);
-                self.clients.remove(client);
-            }
-            keys.links.iter().for_each(|&link| _ = self.links.remove(link));
-            self.take_backend(key);
+            self.release_backend(key, &keys);
             released.links.extend(keys.links);
             released.clients.extend(keys.clients);
         }
         released
+    }
+
+    pub(super) fn release_backend(&mut self, key: ServiceKey, keys: &BackendKeys) {
+        for &client in &keys.clients {
+            self.set_client_timer(client, None);
+            self.clients.remove(client);
+        }
+        keys.links.iter().for_each(|&link| _ = self.links.remove(link));
+        self.take_backend(key);
     }
 
     /// Continues a backend of `service`. It causes no action before the next turn.
@@ -131,7 +137,8 @@ impl<L: Copy> WorkerCore<L> {
         create_leg: impl Fn(ClientKey) -> L,
     ) -> Result<ImportedBackend, CheckpointError> {
         let (settings, pools) = (self.settings.tunnel.clone(), self.map.private_networks.clone());
-        let upstream = Upstream::import_state(state.upstream, settings, pools, self.now)?;
+        let mut upstream = Upstream::import_state(state.upstream, settings, pools, self.now)?;
+        upstream.reassign_tunnel(self.get_gateway_process());
         let class = state.udp_port.map_or(BackendClass::Tcp, BackendClass::Udp);
         let key = self.insert_backend(Backend::new(service.clone(), class, upstream, self.now));
         *service.last_holder_input.lock() =
@@ -158,7 +165,7 @@ impl<L: Copy> WorkerCore<L> {
     }
 
     /// A client whose tunnel is lost belongs to no backend. It ends in this process.
-    fn list_transferable_keys(&self) -> SecondaryMap<ServiceKey, BackendKeys> {
+    pub(super) fn list_transferable_keys(&self) -> SecondaryMap<ServiceKey, BackendKeys> {
         let mut all_keys = SecondaryMap::new();
         let is_waiting = |key: &ClientKey| {
             matches!(self.clients.get(*key), Some(Client { phase: Phase::Waiting(..), .. }))

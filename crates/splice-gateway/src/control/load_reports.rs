@@ -18,6 +18,11 @@ static BOOT_ID: LazyLock<Option<String>> = LazyLock::new(|| splice_node::read_bo
 pub(super) fn build_profile(config: &Config, is_refusing_clients: bool) -> GatewayProfile {
     let Config { advertised_ips, public_ips, .. } = config;
     let ips = if advertised_ips.is_empty() { public_ips } else { advertised_ips };
+    let current_ips = config.evacuation.as_ref().map(|options| options.list_public_ips(ips));
+    // An evacuated gateway has no address at which a client could reach it.
+    let is_refusing_clients =
+        is_refusing_clients || current_ips.as_ref().is_some_and(Vec::is_empty);
+    let ips = current_ips.as_ref().unwrap_or(ips);
     GatewayProfile {
         public_ips: ips
             .iter()

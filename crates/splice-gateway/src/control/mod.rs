@@ -1,6 +1,7 @@
 //! The control thread: starts the workers, follows the route map, and shuts down.
 
 mod auxiliary_sockets;
+mod evacuation;
 mod listeners;
 mod load_reports;
 mod predecessors;
@@ -58,7 +59,10 @@ pub(crate) async fn run_control_thread(
         let (upgrade, inherited) = PendingUpgrade::request_offer(&config, credentials.identity())?;
         (Some(upgrade), inherited)
     } else {
-        (None, ProcessResources::acquire(&config.data_directory)?)
+        let (resources, mut identity) = ProcessResources::acquire(&config.data_directory)?;
+        identity.boot_id =
+            crate::evacuation::read_interrupted_boot_id(&config).unwrap_or(identity.boot_id);
+        (None, (resources, identity))
     };
     // The number of available cores can change while the process runs.
     config.worker_count = NonZeroUsize::new(config.get_worker_count());
@@ -99,6 +103,7 @@ pub(crate) async fn run_control_thread(
             sockets.with_context(|| format!("cannot bind the DNS address {address}"))
         })
         .collect::<Result<_>>()?;
+    let peer_listener = evacuation::bind_peer_port(&data_path, &mut resources.auxiliary_sockets)?;
     resources.auxiliary_sockets.close_unused();
     let workers = (polls.into_iter().enumerate())
         .map(|(index, poll)| {
@@ -147,6 +152,7 @@ pub(crate) async fn run_control_thread(
         successor = tokio::select! {
             result = serve_until_replaced(&mut signal, &session, &data_path, &resources) => result?,
             result = dns::serve_dns(dns_sockets, authority) => return result,
+            result = evacuation::serve_peer_port(peer_listener, &session, &data_path) => return result,
             () = session.send_heartbeats() => None,
             () = session.report_load() => None,
             () = session.check_map_periodically() => None,

@@ -320,6 +320,8 @@ impl Session {
             peer.name
         );
         self.data_path.quic.publish_group(group, incarnation);
+        *self.data_path.activity.peer_names.lock() =
+            group.peers.iter().map(|peer| peer.name.clone()).collect();
         self.is_drain_requested.set(peer.is_draining);
         Ok(peer.incarnation == incarnation)
     }

@@ -79,6 +79,7 @@ async fn wait_until_drained(session: &Session, data_path: &DataPath) {
             && data_path.admission.tcp_handshakes.get_count() == 0
             && data_path.admission.deliveries.get_count() == 0
             && session.predecessors.is_empty()
+            && !data_path.activity.is_forwarding()
     };
     loop {
         sleep(SAMPLE_INTERVAL).await;

@@ -70,9 +70,14 @@ pub(super) async fn hand_over(
     let process = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
     let pid = pid.map(|pid| pid.as_raw_pid() as u32);
     tracing::info!(pid, "a successor requests an upgrade");
+    let activity = (data_path.activity.start_transfer("being upgraded".into()))
+        .inspect_err(|error| _ = channel.try_send(&OfferResult::Err(error.to_string())))
+        .ok()?;
     let _ = timeout(SEPARATION_TIMEOUT, data_path.wait_for_workers(Message::SeparateLinks)).await;
     match run_upgrade(channel.clone(), session, data_path, resources).await {
         Ok(successor) => {
+            // A replaced process takes part in no further transfer.
+            std::mem::forget(activity);
             if let Some(pid) = pid
                 && let Err(error) = sd_notify::notify(&[NotifyState::MainPid(pid)])
             {

@@ -3,6 +3,7 @@
 
 use std::{
     io,
+    net::IpAddr,
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
@@ -166,6 +167,16 @@ impl Handshakes {
         self.has_successor = true;
         let keys = self.queue.list_keys().into_iter();
         keys.filter_map(|key| self.release_connection(key)).collect()
+    }
+
+    /// Removes up to `max_count` connections on `ips` that can be exported now.
+    pub(crate) fn take_connections(&mut self, ips: &[IpAddr], max_count: usize) -> Vec<Connection> {
+        let keys = self.queue.list_keys().into_iter();
+        let connections = keys.filter_map(|key| {
+            let ip = self.queue.get_mut(key)?.origin.public_address.ip();
+            ips.contains(&ip).then(|| self.release_connection(key))?
+        });
+        connections.take(max_count).collect()
     }
 
     fn release_connection(&mut self, key: HandshakeKey) -> Option<Connection> {

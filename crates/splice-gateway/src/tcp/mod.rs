@@ -20,6 +20,7 @@ mod requests;
 mod socket_buffers;
 mod transfer;
 
+pub(crate) use clients::Clients;
 pub(crate) use connection::Connection;
 pub(crate) use driver::{Message, TcpDriver, TcpResources};
 pub(crate) use listener::Listener;

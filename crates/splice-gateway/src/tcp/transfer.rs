@@ -1,6 +1,9 @@
 //! Moves TCP and TLS connections to another process.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
@@ -105,6 +108,15 @@ impl Clients {
         self.socket_buffers.inherit_client(key, state.socket_buffer_size);
         self.queue_client(key);
         Ok(())
+    }
+
+    pub(crate) fn get_public_ip(&self, key: ClientKey) -> Option<IpAddr> {
+        Some(self.table.get(key)?.origin.public_address.ip())
+    }
+
+    /// Iterates over the IP that each client has dialled.
+    pub(crate) fn iter_public_ips(&self) -> impl Iterator<Item = IpAddr> {
+        self.table.values().map(|client| client.origin.public_address.ip())
     }
 
     /// Drops an exported client, whose socket stays open in the successor.

@@ -66,7 +66,12 @@ pub(crate) struct ChannelState {
 impl UpgradeListener {
     /// Replaces the socket of an earlier process. The caller must hold the directory's lock.
     pub(crate) fn bind(data_directory: &Path) -> Result<Self> {
-        let path = data_directory.join(SOCKET_NAME);
+        Self::bind_to(data_directory, SOCKET_NAME)
+    }
+
+    /// Like [`Self::bind`], for the socket `name`.
+    pub(crate) fn bind_to(data_directory: &Path, name: &str) -> Result<Self> {
+        let path = data_directory.join(name);
         // If this fails for a file that exists, so does the bind.
         let _ = fs::remove_file(&path);
         let listen = |socket: &Socket, address: &SockAddr| {
@@ -75,7 +80,7 @@ impl UpgradeListener {
             socket.set_nonblocking(true)?;
             socket.listen(LISTEN_BACKLOG)
         };
-        let socket = open_socket(data_directory, listen);
+        let socket = open_socket(data_directory, name, listen);
         socket.map(Self).with_context(|| format!("cannot bind {}", path.display()))
     }
 
@@ -88,7 +93,12 @@ impl UpgradeListener {
 impl Channel {
     /// Connects to the process that runs with `data_directory`.
     pub(crate) fn connect(data_directory: &Path) -> io::Result<Self> {
-        open_socket(data_directory, Socket::connect).map(Self::new)
+        Self::connect_to(data_directory, SOCKET_NAME)
+    }
+
+    /// Like [`Self::connect`], for the socket `name`.
+    pub(crate) fn connect_to(data_directory: &Path, name: &str) -> io::Result<Self> {
+        open_socket(data_directory, name, Socket::connect).map(Self::new)
     }
 
     pub(crate) fn create_pair() -> io::Result<(Self, Self)> {
@@ -239,10 +249,11 @@ impl Channel {
 /// path may exceed the 107 bytes of a Unix address.
 fn open_socket(
     data_directory: &Path,
+    name: &str,
     open: impl FnOnce(&Socket, &SockAddr) -> io::Result<()>,
 ) -> io::Result<Socket> {
     let directory = File::open(data_directory)?;
-    let address = SockAddr::unix(format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd()))?;
+    let address = SockAddr::unix(format!("/proc/self/fd/{}/{name}", directory.as_raw_fd()))?;
     let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
     open(&socket, &address).map(|()| socket)
 }

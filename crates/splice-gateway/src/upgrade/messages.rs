@@ -106,8 +106,8 @@ pub(crate) enum TunnelExport {
 
 /// One tunnel with its links and clients.
 #[derive(Serialize, Deserialize)]
-pub(super) struct TunnelState {
-    pub(super) backend: BackendState,
+pub(crate) struct TunnelState {
+    pub(crate) backend: BackendState,
     pub(super) links: Vec<LinkState>,
     pub(super) clients: Vec<ClientState>,
 }

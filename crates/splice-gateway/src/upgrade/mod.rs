@@ -6,4 +6,4 @@ mod udp;
 mod worker;
 
 pub(crate) use channel::{Channel, UpgradeListener};
-pub(crate) use worker::{Commit, ExportRequest, Import};
+pub(crate) use worker::{Commit, ExportRequest, Import, encode_tunnel};

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use splice_gateway_core::{Directory, Service};
+use splice_gateway_core::{BackendKeys, BackendState, CloseReason, Directory, Service};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
@@ -17,7 +17,8 @@ use super::{
 use crate::{
     descriptors::{ExportedDescriptors, ImportedDescriptors},
     leg::Leg,
-    tcp::Connection,
+    links::LinkDriver,
+    tcp::{Clients, Connection},
     worker::Worker,
 };
 
@@ -105,23 +106,18 @@ impl Worker {
                 self.export_flows(port, backend, &keys, channel)?;
                 continue;
             }
-            let mut descriptors = ExportedDescriptors::default();
-            let links = keys.links.iter().map(|&key| self.links.export_link(key, &mut descriptors));
-            let links = links.collect::<Result<_>>()?;
-            let export_client = |&key| self.tcp.clients.export_client(key, &mut descriptors);
-            let clients = keys.clients.iter().map(export_client).collect::<Result<_>>()?;
-            let transfer = TunnelExport::Tunnel {
-                service_id: backend.service_id,
-                worker_index: self.index,
-                client_count: keys.clients.len(),
-                state: postcard::to_vec(&TunnelState { backend, links, clients })?,
-            };
+            let (service_id, worker_index) = (backend.service_id, self.index);
+            let (state, descriptors) =
+                encode_tunnel(backend, &keys, &self.links, &self.tcp.clients)?;
+            let client_count = keys.clients.len();
+            let transfer = TunnelExport::Tunnel { service_id, worker_index, client_count, state };
             channel.send(&transfer, &descriptors)?;
         }
         self.export_ended_flows(channel)
     }
 
-    fn import_tunnel(
+    /// A client that cannot be imported is reset, and the others continue.
+    pub(crate) fn import_tunnel(
         &mut self,
         service: &Arc<Service>,
         state: &[u8],
@@ -139,12 +135,33 @@ impl Worker {
         for ((key, placement), state) in keys.links.into_iter().zip(links) {
             self.links.import_link(key, placement, state, &mut descriptors)?;
         }
+        let mut result = Ok(());
         for ((key, stream), state) in keys.clients.into_iter().zip(clients) {
             let lease = service.inherit_lease(self.index);
-            self.tcp.clients.import_client(key, stream, lease, state, &mut descriptors)?;
+            if let Err(error) =
+                self.tcp.clients.import_client(key, stream, lease, state, &mut descriptors)
+            {
+                self.core.close_client(key, CloseReason::DescriptorLimit, Some(error.to_string()));
+                result = result.and(Err(error));
+            }
         }
-        Ok(())
+        result
     }
+}
+
+/// Returns an encoded [`TunnelState`] with its sockets.
+pub(crate) fn encode_tunnel<'a>(
+    backend: BackendState,
+    keys: &BackendKeys,
+    links: &'a LinkDriver,
+    clients: &'a Clients,
+) -> Result<(Vec<u8>, ExportedDescriptors<'a>)> {
+    let mut descriptors = ExportedDescriptors::default();
+    let links = keys.links.iter().map(|&key| links.export_link(key, &mut descriptors));
+    let links = links.collect::<Result<_>>()?;
+    let clients = keys.clients.iter().map(|&key| clients.export_client(key, &mut descriptors));
+    let clients = clients.collect::<Result<_>>()?;
+    Ok((postcard::to_vec(&TunnelState { backend, links, clients })?, descriptors))
 }
 
 /// Takes the page faults of the imports before clients wait for them. The allocator keeps the freed

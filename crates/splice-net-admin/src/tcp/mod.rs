@@ -112,6 +112,14 @@ impl SocketRecord {
         self.get_connection().is_some_and(|state| !state.unsent_output.is_empty())
     }
 
+    /// Returns the length of the input and output.
+    pub fn get_queued_len(&self) -> usize {
+        match self {
+            Self::Tcp(it) => it.input.len() + it.sent_output.len() + it.unsent_output.len(),
+            Self::ClosedTcp { input, .. } => input.len(),
+        }
+    }
+
     fn get_connection(&self) -> Option<&ConnectionState> {
         if let Self::Tcp(state) = self { Some(state) } else { None }
     }

@@ -1,0 +1,62 @@
+//! The evacuation of a gateway, which passes its connections and public addresses to another one.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+/// Starts a gateway's evacuation, unless one is running.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewayEvacuationRequest {
+    /// The gateway that takes the connections. Default: one without a public address, or else the
+    /// one with the fewest connections.
+    pub to: Option<String>,
+    /// Gateways that the default must not be, such as those that are evacuated next.
+    pub excluded_gateways: Vec<String>,
+    /// Makes every check, and changes nothing.
+    pub dry_run: bool,
+}
+
+/// The latest evacuation of a gateway's process.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct GatewayEvacuation {
+    pub gateway: String,
+    pub target: String,
+    pub state: GatewayEvacuationState,
+    /// The public addresses that move.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub public_ips: Vec<IpAddr>,
+    pub moved_connection_count: u64,
+    pub remaining_connection_count: u64,
+    /// Everything that made the evacuation `refused`.
+    pub blockers: Vec<String>,
+    /// What a `running` evacuation waits for, or why it has `failed`.
+    pub detail: Option<String>,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum GatewayEvacuationState {
+    /// A dry run has found no blocker.
+    #[default]
+    Planned,
+    /// Nothing was changed.
+    Refused,
+    Running,
+    /// The gateway can be powered off.
+    Succeeded,
+    Failed,
+}
+
+/// What a control node sends to a gateway's peer port, in JSON. The answer is a [`GatewayEvacuation`]
+/// in JSON, or `null` if the process has had none.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EvacuationCall {
+    GetStatus,
+    Start { target: String, target_address: SocketAddr, dry_run: bool },
+}

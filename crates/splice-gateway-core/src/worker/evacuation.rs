@@ -1,0 +1,158 @@
+//! Takes backends out of a running worker, and adds those of another machine. The states are those
+//! of an upgrade, but have no links.
+
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
+
+use splice_api::Scheme;
+use splice_proto::{
+    frame::GatewayProcess,
+    settings::Settings,
+    tunnel::{CheckpointError, Tunnel},
+};
+
+use super::{BackendKeys, BackendState, WorkerCore};
+use crate::{
+    backend::BackendClass,
+    key::{ClientKey, ServiceKey},
+    service::Service,
+};
+
+/// The target's handshake for a tunnel's link takes about as long as the import of this many clients.
+const TUNNEL_WEIGHT: usize = 8;
+
+/// What an evacuation would have to move.
+#[derive(Debug, Default)]
+pub struct EvacuationSurvey {
+    /// The clients that cannot be exported, by the scheme of their URL.
+    pub unmovable_client_counts: BTreeMap<&'static str, usize>,
+    /// The services whose holder has not confirmed that it can reassign a tunnel.
+    pub unconfirmed_services: Vec<String>,
+    /// The tunnels that have streams or unacknowledged frames.
+    pub tunnel_count: usize,
+    /// The tunnels from another gateway that no holder has attached to this one.
+    pub pending_reassignment_count: usize,
+}
+
+/// The backends of one batch, between [`WorkerCore::select_batch`] and [`WorkerCore::take_batch`].
+pub struct BatchSelection(Vec<ServiceKey>);
+
+/// Keeps the budget of a tunnel that belongs to no worker. Drop it just before the import.
+pub struct BudgetReservation(
+    #[expect(dead_code, reason = "counts until dropped")] Option<Tunnel<()>>,
+);
+
+impl BackendState {
+    /// It may exceed the budget, which [`BudgetReservation::check_budget`] then shows.
+    pub fn reserve_budget(
+        &self,
+        settings: &Arc<Settings>,
+        now: Instant,
+    ) -> Result<BudgetReservation, CheckpointError> {
+        self.upstream.copy_tunnel(settings, now).map(BudgetReservation)
+    }
+}
+
+impl BudgetReservation {
+    /// Fails if the reservations do not fit. Windows may exceed their own pools, because they shrink
+    /// to their fair share afterwards. The last eighth of the logs is for frames without payload.
+    pub fn check_budget(Settings { budget, .. }: &Settings) -> Result<(), CheckpointError> {
+        let limits =
+            [(budget.used(), budget.limit()), (budget.logs.used(), budget.logs.limit() / 8 * 7)];
+        let excess = limits.into_iter().find(|(required, limit)| required > limit);
+        excess.map_or(Ok(()), |(required, limit)| {
+            Err(CheckpointError::BudgetExceeded { required, limit })
+        })
+    }
+}
+
+impl<L: Copy> WorkerCore<L> {
+    /// Adds this worker to `survey`. It asks the unconfirmed holders, so call it again for their answers.
+    pub fn extend_survey(&mut self, survey: &mut EvacuationSurvey) {
+        for client in self.clients.values().filter(|client| !is_movable(client.scheme)) {
+            *survey.unmovable_client_counts.entry(client.scheme.as_str()).or_default() += 1;
+        }
+        let upstreams = self.backends.values().map(|backend| &backend.upstream);
+        survey.pending_reassignment_count +=
+            upstreams.filter(|it| it.is_reassignment_pending()).count();
+        for (key, _) in self.list_evacuable_keys() {
+            survey.tunnel_count += 1;
+            let backend = &mut self.backends[key];
+            if !backend.upstream.probe_reassignment() {
+                survey.unconfirmed_services.push(backend.service.name.clone());
+                self.mark_dirty(key);
+            }
+        }
+    }
+
+    /// Selects whole tunnels with about `max_client_count` clients, and closes their links. A larger
+    /// tunnel makes a batch by itself. Run the actions before and afterwards.
+    pub fn select_batch(
+        &mut self,
+        max_client_count: usize,
+        can_move: impl Fn(ClientKey) -> bool,
+    ) -> BatchSelection {
+        let (mut selected, mut total_weight) = (Vec::new(), 0);
+        for (key, keys) in self.list_evacuable_keys() {
+            let (upstream, weight) =
+                (&mut self.backends[key].upstream, keys.clients.len() + TUNNEL_WEIGHT);
+            if !upstream.is_reassignable() {
+                upstream.request_latest_version();
+                self.mark_dirty(key);
+            } else if (selected.is_empty() || total_weight + weight <= max_client_count)
+                && keys.clients.iter().all(|&client| can_move(client))
+            {
+                upstream.close_links(self.now);
+                self.mark_dirty(key);
+                self.run_upstream_actions(key);
+                total_weight += weight;
+                selected.push(key);
+            }
+        }
+        BatchSelection(selected)
+    }
+
+    /// Gives each selected backend to `export_backend`, and forgets it if that succeeds. The driver
+    /// then drops its clients without using their sockets.
+    pub fn take_batch(
+        &mut self,
+        selection: BatchSelection,
+        mut export_backend: impl FnMut(&Arc<Service>, BackendState, &BackendKeys) -> bool,
+    ) {
+        let mut all_keys = self.list_transferable_keys();
+        for key in selection.0 {
+            let Some(keys) = all_keys.remove(key) else { continue };
+            debug_assert!(keys.links.is_empty());
+            if export_backend(&self.backends[key].service, self.export_backend(key, &keys), &keys) {
+                self.release_backend(key, &keys);
+            }
+        }
+    }
+
+    /// Applies the current map to the backends of `service`, after [`Self::import_backend`] in a
+    /// running worker. So a tunnel of a generation that was fenced on its way is never dialled.
+    pub fn refresh_imported_backends(&mut self, service: &Service) {
+        for key in self.list_backend_keys(service.id) {
+            self.backends[key].upstream.set_incarnation(self.map.incarnation);
+            self.refresh_route(key);
+        }
+    }
+
+    pub(super) fn get_gateway_process(&self) -> GatewayProcess {
+        GatewayProcess { boot_id: self.settings.boot_id, incarnation: self.map.incarnation }
+    }
+
+    /// An idle tunnel has nothing to lose, and stays behind.
+    fn list_evacuable_keys(&self) -> Vec<(ServiceKey, BackendKeys)> {
+        let is_evacuable = |(key, keys): &(ServiceKey, BackendKeys)| {
+            let backend = &self.backends[*key];
+            backend.class == BackendClass::Tcp
+                && !(keys.clients.is_empty()
+                    && backend.upstream.tunnel().is_none_or(Tunnel::is_idle))
+        };
+        self.list_transferable_keys().into_iter().filter(is_evacuable).collect()
+    }
+}
+
+fn is_movable(scheme: Scheme) -> bool {
+    BackendClass::new(scheme, 0) == BackendClass::Tcp
+}

@@ -1,0 +1,51 @@
+//! The control thread's part in evacuations, which run on a thread of their own.
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use anyhow::{Context, Result};
+use tokio::time::sleep;
+
+use super::{SAMPLE_INTERVAL, auxiliary_sockets::AuxiliarySockets, session::Session};
+use crate::{data_path::DataPath, evacuation::spawn_thread};
+
+/// Returns `None` unless evacuations are configured.
+pub(super) fn get_peer_address(data_path: &DataPath) -> Option<SocketAddr> {
+    let port = data_path.config.evacuation.as_ref()?.peer_port;
+    Some(SocketAddr::new(data_path.quic.sockets.get_forwarding_address()?.ip(), port))
+}
+
+pub(super) fn bind_peer_port(
+    data_path: &DataPath,
+    sockets: &mut AuxiliarySockets,
+) -> Result<Option<TcpListener>> {
+    let bind_socket = |_| {
+        let address = get_peer_address(data_path)
+            .context("[evacuation] needs a private IP in quic.forwarding_address")?;
+        sockets
+            .bind_tcp(address)
+            .with_context(|| format!("cannot bind evacuation.peer_port at {address}"))
+    };
+    data_path.config.evacuation.as_ref().map(bind_socket).transpose()
+}
+
+/// Serves until it is dropped. Returns only with an error.
+pub(super) async fn serve_peer_port(
+    listener: Option<TcpListener>,
+    session: &Session,
+    data_path: &Arc<DataPath>,
+) -> Result<()> {
+    let Some((listener, options)) = listener.zip(data_path.config.evacuation.clone()) else {
+        return std::future::pending().await;
+    };
+    let has_predecessors = &data_path.activity.has_predecessors;
+    has_predecessors.store(!session.predecessors.is_empty(), Relaxed);
+    let _thread = spawn_thread(listener, options, data_path.clone())?;
+    while !session.predecessors.is_empty() {
+        sleep(SAMPLE_INTERVAL).await;
+    }
+    has_predecessors.store(false, Relaxed);
+    std::future::pending().await
+}

@@ -1,0 +1,238 @@
+//! `splice gateway --network-helper`.
+
+use std::{
+    fs::{self, File},
+    net::IpAddr,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::fs::{MetadataExt, lchown},
+    },
+    path::Path,
+    process::Stdio,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde_bytes::ByteBuf;
+use socket2::Socket;
+use splice_net_admin::{FenceTable, Flow, PendingAddresses, Steering, tcp, tcp::SocketRecord};
+use tokio::{process::Command, time::timeout};
+
+use super::{Answer, BatchCall, Call, HookAction, PROTOCOL_VERSION, SOCKET_NAME, Side};
+use crate::{
+    Config, EvacuationOptions,
+    descriptors::ExportedDescriptors,
+    upgrade::{Channel, UpgradeListener},
+};
+
+const LOCK_FILE: &str = "network-helper.lock";
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+const HOOK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A large batch gets one more thread for each this many sockets.
+const SOCKETS_PER_THREAD: usize = 128;
+const MAX_THREAD_COUNT: usize = 8;
+
+struct Helper<'a> {
+    options: &'a EvacuationOptions,
+    keepalive_interval: Duration,
+    session: Option<Session>,
+}
+
+/// Outlives a crash of the gateway, whose kernel would otherwise reset the moved connections.
+struct Session {
+    side: Side,
+    ips: Vec<IpAddr>,
+    steering: Steering,
+    _pending_addresses: Option<PendingAddresses>,
+}
+
+/// Serves the calls of the gateway of `config` in the order of their arrival, until it is killed.
+pub(crate) async fn run_helper(config: &Config) -> Result<()> {
+    let options =
+        config.evacuation.as_ref().context("the configuration has no [evacuation] table")?;
+    splice_node::raise_descriptor_limit();
+    let keepalive_interval = Duration::from_millis(config.timeouts.keepalive_ms);
+    let mut helper = Helper { options, keepalive_interval, session: None };
+    helper.check_capabilities()?;
+    let (listener, _lock) = bind_listener(&config.data_directory)?;
+    tracing::info!(options.interface, "the network helper is ready");
+    loop {
+        let channel = listener.accept_successor().await?;
+        if let Err(error) = helper.answer_call(&channel).await {
+            tracing::warn!(error = format!("{error:#}"), "cannot answer the gateway");
+        }
+    }
+}
+
+/// Only root and the owner of `directory` can connect.
+fn bind_listener(directory: &Path) -> Result<(UpgradeListener, File)> {
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let lock = File::options().create(true).append(true).open(directory.join(LOCK_FILE))?;
+    ensure!(lock.try_lock().is_ok(), "a network helper already runs for {}", directory.display());
+    let listener = UpgradeListener::bind_to(directory, SOCKET_NAME)?;
+    lchown(directory.join(SOCKET_NAME), Some(fs::metadata(directory)?.uid()), None)?;
+    Ok((listener, lock))
+}
+
+impl Helper<'_> {
+    async fn answer_call(&mut self, channel: &Channel) -> Result<()> {
+        channel.set_send_timeout(CALL_TIMEOUT)?;
+        let ((version, body), received) = channel.receive::<(u32, ByteBuf)>(CALL_TIMEOUT)?;
+        let run_call = async {
+            ensure!(version == PROTOCOL_VERSION, "restart it with the gateway's binary");
+            let descriptors = received.0.into_iter().collect::<Option<_>>();
+            let descriptors = descriptors.context("its RLIMIT_NOFILE is too low")?;
+            self.run_call(postcard::from_bytes_exact(&body)?, descriptors).await
+        };
+        let (answer, descriptors): (Answer, _) = match run_call.await {
+            Ok((records, descriptors)) => (Ok(records), descriptors),
+            Err(error) => (Err(format!("{error:#}")), Vec::new()),
+        };
+        channel.send(&answer, &ExportedDescriptors(descriptors.iter().map(AsFd::as_fd).collect()))
+    }
+
+    async fn run_call(
+        &mut self,
+        call: Call,
+        descriptors: Vec<OwnedFd>,
+    ) -> Result<(Vec<SocketRecord>, Vec<OwnedFd>)> {
+        if let Call::Open(_, ips) | Call::Close(ips) | Call::RunHook(_, ips) = &call
+            && let Some(ip) = ips.iter().find(|ip| !self.options.is_movable(ip))
+        {
+            bail!("{ip} is outside evacuation.public_networks");
+        }
+        match call {
+            Call::Check => self.check_capabilities()?,
+            Call::Ping => {}
+            Call::Open(side, ips) => return Ok((Vec::new(), self.open_session(side, ips)?)),
+            Call::Close(ips) => {
+                self.session = None;
+                PendingAddresses::delete_routes(&ips);
+            }
+            Call::RunHook(action, ips) => {
+                for ip in ips {
+                    self.run_hook(action, ip).await?;
+                }
+            }
+            Call::Batch(flows, call) => return self.run_batch_call(&flows, call, descriptors),
+        }
+        Ok(Default::default())
+    }
+
+    fn check_capabilities(&self) -> Result<()> {
+        match self.session {
+            Some(_) => Ok(()),
+            None => Steering::attach_interface(&self.options.interface, &[]).map(drop),
+        }
+    }
+
+    fn open_session(&mut self, side: Side, ips: Vec<IpAddr>) -> Result<Vec<OwnedFd>> {
+        let session = match self.session.take().filter(|it| it.side == side && it.ips == ips) {
+            Some(session) => session,
+            None => {
+                let (interface, is_source) = (&self.options.interface, side == Side::Source);
+                let steering =
+                    Steering::attach_interface(interface, if is_source { &ips } else { &[] })?;
+                let pending = (!is_source).then(|| PendingAddresses::add_routes(interface, &ips));
+                Session { side, steering, _pending_addresses: pending.transpose()?, ips }
+            }
+        };
+        let Steering { tap, keys, links } = &self.session.insert(session).steering;
+        let descriptors =
+            [tap.as_fd(), keys.as_fd()].into_iter().chain(links.iter().map(AsFd::as_fd));
+        Ok(descriptors.map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?)
+    }
+
+    async fn run_hook(&self, action: HookAction, ip: IpAddr) -> Result<()> {
+        let (verb, should_have_ip) = match action {
+            HookAction::Add => ("add", true),
+            HookAction::Remove => ("remove", false),
+        };
+        let (hook, name) =
+            (&self.options.address_hook, format!("evacuation.address_hook {verb} {ip}"));
+        let mut command = Command::new(&hook[0]);
+        command
+            .args(&hook[1..])
+            .args([verb, &ip.to_string()])
+            .stdin(Stdio::null())
+            .kill_on_drop(true);
+        let output = (timeout(HOOK_TIMEOUT, command.output()).await)
+            .map_err(|_| anyhow!("{name} has not exited in {HOOK_TIMEOUT:?}"))?
+            .with_context(|| format!("cannot run {name}"))?;
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let last_line = stderr.trim().lines().next_back().unwrap_or_default();
+        ensure!(output.status.success(), "{name} failed ({}): {last_line}", output.status);
+        ensure!(
+            self.options.list_own_ips()?.contains(&ip) == should_have_ip,
+            "{name} has succeeded, but has not changed the machine's addresses"
+        );
+        tracing::info!("ran {name}");
+        Ok(())
+    }
+
+    fn run_batch_call(
+        &self,
+        flows: &[Flow],
+        call: BatchCall,
+        descriptors: Vec<OwnedFd>,
+    ) -> Result<(Vec<SocketRecord>, Vec<OwnedFd>)> {
+        let mut descriptors = descriptors.into_iter();
+        let (tap, keys) = descriptors.next().zip(descriptors.next()).context("no descriptors")?;
+        let (tap, sockets) = (File::from(tap), Vec::from_iter(descriptors.map(Socket::from)));
+        let imported_records =
+            if let BatchCall::Import(records) = &call { &records[..] } else { &[] };
+        for flow in imported_records.iter().filter_map(SocketRecord::get_flow).chain(flows.to_vec())
+        {
+            let ip = flow.public_address.ip();
+            ensure!(self.options.is_movable(&ip), "{ip} is outside evacuation.public_networks");
+        }
+        let set_fenced = |is_fenced| {
+            flows.iter().try_for_each(|&flow| FenceTable(keys.as_fd()).set_fenced(flow, is_fenced))
+        };
+        match call {
+            BatchCall::Export => {
+                set_fenced(true)?;
+                return Ok((map_in_parallel(&sockets, tcp::export_socket)?, Vec::new()));
+            }
+            BatchCall::Import(records) => {
+                set_fenced(true)?;
+                let import_socket = |record: &SocketRecord| {
+                    let socket = tcp::import_socket(record, self.keepalive_interval, &tap)?;
+                    tcp::wait_for_import(&socket, record).map(|()| socket.into())
+                };
+                return Ok((Vec::new(), map_in_parallel(&records, import_socket)?));
+            }
+            BatchCall::Resume(window_probes) => {
+                set_fenced(false)?;
+                for (socket, should_probe) in sockets.iter().zip(window_probes) {
+                    tcp::resume_socket(socket, should_probe)?;
+                }
+            }
+            BatchCall::Discard => {
+                sockets.iter().try_for_each(tcp::discard_socket)?;
+                set_fenced(false)?;
+            }
+        }
+        Ok(Default::default())
+    }
+}
+
+/// A tunnel is never split, so the clients of a large one all wait for this.
+fn map_in_parallel<T: Sync, R: Send>(
+    items: &[T],
+    convert: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let convert_chunk = |chunk: &[T]| chunk.iter().map(&convert).collect::<Result<Vec<_>>>();
+    let mut chunks = items.chunks(SOCKETS_PER_THREAD.max(items.len().div_ceil(MAX_THREAD_COUNT)));
+    thread::scope(|scope| {
+        let first_chunk = chunks.next().unwrap_or_default();
+        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(move || convert_chunk(chunk))));
+        let mut results = convert_chunk(first_chunk)?;
+        for thread in threads {
+            results.extend(thread.join().expect("a panic ends the process")?);
+        }
+        Ok(results)
+    })
+}

@@ -1,0 +1,120 @@
+//! Passes a gateway's connections to another machine. See `docs/contributing/evacuation.md`.
+//!
+//! One thread runs either side, and serves the peer port. The commit is in
+//! `splice_gateway_core::evacuation`, and whatever needs a capability is in the [`helper`] process.
+
+mod activity;
+mod helper;
+mod messages;
+mod options;
+mod source;
+mod tap;
+mod target;
+mod worker;
+
+use std::{io, net::TcpListener, rc::Rc, sync::Arc, thread, time::Duration};
+
+pub(crate) use activity::Activity;
+use anyhow::Result;
+use helper::HelperClient;
+pub(crate) use helper::run_helper;
+pub use options::EvacuationOptions;
+use source::Evacuations;
+pub(crate) use source::read_interrupted_boot_id;
+use splice_peer::{PeerConnection, Protocol};
+use tokio::{
+    net::TcpStream,
+    sync::{Semaphore, oneshot},
+    task::{LocalSet, spawn_local},
+    time::{sleep, timeout},
+};
+pub(crate) use worker::Task;
+
+use crate::data_path::DataPath;
+
+/// Further connections wait in the kernel.
+const MAX_PEER_CONNECTION_COUNT: usize = 64;
+const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What both sides use.
+struct Resources {
+    data_path: Arc<DataPath>,
+    options: EvacuationOptions,
+    helper: HelperClient,
+}
+
+/// Serves the peer port on its own thread, until the returned sender is dropped.
+pub(crate) fn spawn_thread(
+    listener: TcpListener,
+    options: EvacuationOptions,
+    data_path: Arc<DataPath>,
+) -> io::Result<oneshot::Sender<()>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    listener.set_nonblocking(true)?;
+    let context = runtime.enter();
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    drop(context);
+    let (guard, stop) = oneshot::channel();
+    thread::Builder::new().name("evacuation".into()).spawn(move || {
+        let helper = HelperClient { data_directory: data_path.config.data_directory.clone() };
+        let resources = Rc::new(Resources { data_path, options, helper });
+        let tasks = LocalSet::new();
+        tasks.spawn_local(accept_peers(listener, resources));
+        let _ = tasks.block_on(&runtime, stop);
+    })?;
+    Ok(guard)
+}
+
+async fn accept_peers(listener: tokio::net::TcpListener, resources: Rc<Resources>) {
+    let evacuations = Evacuations::restore(resources.clone()).await;
+    let target = target::spawn_task(resources.clone());
+    let slots = Arc::new(Semaphore::new(MAX_PEER_CONNECTION_COUNT));
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        let Ok((socket, address)) = listener.accept().await else {
+            sleep(RETRY_INTERVAL).await;
+            continue;
+        };
+        let (resources, evacuations, target) =
+            (resources.clone(), evacuations.clone(), target.clone());
+        spawn_local(async move {
+            if let Err(error) = serve_peer(socket, &resources, &evacuations, &target).await {
+                tracing::debug!(%address, error = format!("{error:#}"), "a peer connection has ended");
+            }
+            drop(slot);
+        });
+    }
+}
+
+async fn serve_peer(
+    socket: TcpStream,
+    resources: &Resources,
+    evacuations: &Rc<Evacuations>,
+    target: &target::Inbox,
+) -> Result<()> {
+    let mut peer = PeerConnection::accept_peer(&resources.data_path.credentials, socket).await?;
+    match peer.protocol {
+        Protocol::Evacuation => {
+            let hello = timeout(FIRST_MESSAGE_TIMEOUT, peer.receiver.receive_message()).await??;
+            target::serve_source(peer, hello, resources, target).await
+        }
+        Protocol::EvacuationCall => {
+            let call: String =
+                timeout(FIRST_MESSAGE_TIMEOUT, peer.receiver.receive_message()).await??;
+            let status = evacuations.answer_call(serde_json::from_str(&call)?).await;
+            peer.sender.send_message(&serde_json::to_string(&status)?).await
+        }
+    }
+}
+
+impl Resources {
+    /// Returns for how long the other gateway may be silent before its connections count as lost.
+    fn get_peer_timeout(&self) -> Duration {
+        Duration::from_millis(self.data_path.config.timeouts.tunnel_ms)
+    }
+
+    /// Returns for how long a connection to the other gateway may be silent.
+    fn get_link_timeout(&self) -> Duration {
+        Duration::from_millis(self.data_path.config.timeouts.link_ms)
+    }
+}

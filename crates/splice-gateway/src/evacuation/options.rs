@@ -1,0 +1,62 @@
+//! The `[evacuation]` table of a gateway's configuration.
+
+use std::net::IpAddr;
+
+use anyhow::{Result, ensure};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+
+/// Lets a gateway pass its connections to another machine, and take those of another.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EvacuationOptions {
+    /// The Ethernet interface on which clients' packets arrive and leave.
+    pub interface: String,
+    /// Covers the public addresses that can move. Those that the machine has are the gateway's.
+    pub public_networks: Vec<IpNet>,
+    /// The network helper runs this command with two more arguments: `add IP` on the target, which
+    /// must assign the address and route it there, and then `remove IP` on the source.
+    pub address_hook: Vec<String>,
+    /// The TCP port, on the IP of `quic.forwarding_address`, that other gateways and control dial.
+    #[serde(default = "get_default_peer_port")]
+    pub peer_port: u16,
+}
+
+impl EvacuationOptions {
+    pub(crate) fn validate(&self, config: &Config) -> Result<()> {
+        ensure!(!self.public_networks.is_empty(), "evacuation.public_networks is empty");
+        ensure!(!self.address_hook.is_empty(), "evacuation.address_hook is empty");
+        ensure!(
+            config.bind_wildcard,
+            "[evacuation] needs bind_wildcard = true, because the gateway's addresses change"
+        );
+        ensure!(
+            config.advertised_ips.is_empty(),
+            "[evacuation] cannot be combined with advertised_ips, which would not follow an address"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn is_movable(&self, ip: &IpAddr) -> bool {
+        self.public_networks.iter().any(|network| network.contains(ip))
+    }
+
+    /// Returns the movable addresses that the machine has now.
+    pub(crate) fn list_own_ips(&self) -> Result<Vec<IpAddr>> {
+        let mut ips = splice_net_admin::list_assigned_ips()?;
+        ips.retain(|ip| self.is_movable(ip));
+        Ok(ips)
+    }
+
+    /// Returns `configured_ips`, with the machine's movable addresses in place of the configured ones.
+    pub(crate) fn list_public_ips(&self, configured_ips: &[IpAddr]) -> Vec<IpAddr> {
+        let Ok(own_ips) = self.list_own_ips() else { return configured_ips.into() };
+        configured_ips.iter().copied().filter(|ip| !self.is_movable(ip)).chain(own_ips).collect()
+    }
+}
+
+fn get_default_peer_port() -> u16 {
+    7404
+}

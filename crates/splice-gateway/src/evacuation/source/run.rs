@@ -1,0 +1,264 @@
+//! The phases of one evacuation: the connections move, then the addresses.
+
+use std::{
+    cell::Cell,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+use splice_gateway_core::evacuation::Source;
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use super::{
+    Evacuations, Plan,
+    batches::{Outcome, move_batch},
+    blockers::{describe_unconfirmed_services, list_unmovable_connections},
+    link::Link,
+    router::Router,
+};
+use crate::evacuation::{
+    RETRY_INTERVAL, Resources,
+    helper::{HookAction, Side},
+    messages::{Request, TargetMessage},
+    worker::{Batch, run_survey},
+};
+
+/// Each client of a batch stalls for the whole of it. See `journal/gateway-evacuation.md`.
+const BATCH_CLIENT_COUNT: usize = 64;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Until its first commit, an evacuation that makes no progress for this long is abandoned.
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The addresses count as moved once no packet for them has arrived for this long.
+const QUIET_DURATION: Duration = Duration::from_secs(1);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Run<'a> {
+    evacuations: &'a Evacuations,
+    resources: &'a Resources,
+    plan: &'a Plan,
+    link: Link,
+    /// The target has confirmed its hook, so its loss no longer brings the addresses back.
+    has_target_addresses: Cell<bool>,
+}
+
+pub(super) async fn run_evacuation(
+    evacuations: &Evacuations,
+    plan: &Plan,
+    is_resumed: bool,
+) -> Result<()> {
+    let resources = &*evacuations.resources;
+    let steering = loop {
+        match resources.helper.open_steering(Side::Source, &plan.public_ips).await {
+            // After a reboot the helper may start later than the gateway.
+            Err(error) if is_resumed => evacuations.report_wait(format!("{error:#}")),
+            result => break result?,
+        }
+        sleep(RETRY_INTERVAL).await;
+    };
+    let link = Link::new(steering, Router::new(plan.public_ips.clone(), is_resumed));
+    let run = Run { evacuations, resources, plan, link, has_target_addresses: Cell::new(false) };
+    let (is_batch_undecided, mut source) = (Cell::new(false), Source::default());
+    let move_everything = async {
+        let result = async {
+            run.move_connections(&mut source, &is_batch_undecided).await?;
+            run.move_addresses().await;
+            Ok(())
+        };
+        let result = result.await;
+        // A target that misses this ends its part after a timeout.
+        let _ = timeout(CLOSE_TIMEOUT, run.link.close_evacuation()).await;
+        result
+    };
+    let detect_loss = async {
+        let error = tokio::select! {
+            error = run.link.maintain_connection(plan, resources) => error,
+            Err(error) = run.link.route_frames() => error,
+        };
+        // Such a batch times out, and resumes here.
+        run.wait_while(|| is_batch_undecided.get()).await;
+        if run.has_target_addresses.get() {
+            resources.helper.run_hook(HookAction::Remove, &plan.public_ips).await?;
+            return Err(error.context("the public addresses have already moved"));
+        }
+        Err(error)
+    };
+    tokio::select! {
+        result = move_everything => result,
+        result = detect_loss => result,
+    }
+}
+
+impl Run<'_> {
+    /// Returns once this machine has no connection on the addresses, and accepts no new one.
+    async fn move_connections(
+        &self,
+        source: &mut Source,
+        is_batch_undecided: &Cell<bool>,
+    ) -> Result<()> {
+        let Resources { data_path, helper, .. } = self.resources;
+        let (ips, start_time) = (Arc::<[_]>::from(&self.plan.public_ips[..]), Instant::now());
+        let can_abandon = || !self.link.router.borrow().is_forwarding;
+        if can_abandon() {
+            // A client that has arrived since the first check is found here: later ones are steered.
+            let blockers =
+                list_unmovable_connections(&run_survey(data_path).await, &ips, self.resources);
+            ensure!(blockers.is_empty(), "{}", blockers.join("; "));
+        }
+        let (mut worker_indexes, mut empty_since) = (Vec::new(), None);
+        loop {
+            let obstacle = match helper.ping_helper().await {
+                _ if self.link.is_target_silent() => {
+                    Some(format!("gateway {} to answer", self.plan.target))
+                }
+                Err(error) => Some(format!("{error:#}")),
+                Ok(()) => None,
+            };
+            let detail = if let Some(obstacle) = obstacle {
+                obstacle
+            } else if let Some(index) = worker_indexes.pop() {
+                is_batch_undecided.set(true);
+                let batch =
+                    Batch::take_from_worker(data_path, index, ips.clone(), BATCH_CLIENT_COUNT)
+                        .await;
+                if batch.entries.is_empty() {
+                    is_batch_undecided.set(false);
+                    continue;
+                }
+                worker_indexes.insert(0, index);
+                let connection_count = batch.sockets.len() as u64;
+                match move_batch(batch, source, &self.link, self.resources, is_batch_undecided)
+                    .await
+                {
+                    Outcome::Moved => self.evacuations.update_status(|status| {
+                        status.moved_connection_count += connection_count;
+                        status.detail = None;
+                    }),
+                    Outcome::Lost => {
+                        bail!("gateway {} has lost committed connections", self.plan.target)
+                    }
+                    Outcome::Aborted(error) if can_abandon() => return Err(error),
+                    Outcome::Aborted(error) => self.wait_after_failure(error).await,
+                }
+                continue;
+            } else {
+                worker_indexes.extend(0..data_path.mailboxes.get_worker_count());
+                let Some(remainder) = self.describe_remainder(&mut empty_since).await? else {
+                    return Ok(());
+                };
+                remainder
+            };
+            ensure!(
+                !can_abandon() || start_time.elapsed() < START_TIMEOUT,
+                "timed out waiting for {detail}"
+            );
+            self.evacuations.report_wait(detail);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns what is left on this machine. After `None`, each new connection goes to the target.
+    async fn describe_remainder(
+        &self,
+        empty_since: &mut Option<Instant>,
+    ) -> Result<Option<String>> {
+        let (data_path, ips) = (&self.resources.data_path, self.plan.public_ips.clone());
+        let survey = run_survey(data_path).await;
+        let mut blockers = list_unmovable_connections(&survey, &ips, self.resources);
+        blockers.extend(describe_unconfirmed_services(&survey));
+        let (client_count, tunnel_count) =
+            (data_path.admission.count_clients(), survey.core.tunnel_count);
+        if tunnel_count == 0 && blockers.is_empty() {
+            // Handshakes alone would never lead to a commit under a steady arrival of new ones.
+            self.link.router.borrow_mut().is_forwarding = true;
+        }
+        if client_count > 0 || tunnel_count > 0 {
+            let causes = String::from_iter(blockers.iter().map(|blocker| format!("; {blocker}")));
+            *empty_since = None;
+            return Ok(Some(format!(
+                "{client_count} connections and {tunnel_count} tunnels{causes}"
+            )));
+        }
+        self.link.router.borrow_mut().can_accept_locally = false;
+        let kernel_count =
+            spawn_blocking(move || splice_net_admin::count_ownerless_sockets(&ips)).await??;
+        // Those of another program, or of a client that has vanished, may last for minutes.
+        let timeout = Duration::from_millis(data_path.config.timeouts.handshake_ms);
+        let is_overdue = empty_since.get_or_insert_with(Instant::now).elapsed() > timeout;
+        // The acceptor may be between the kernel's queue and its own count.
+        let is_empty = (kernel_count == 0 || is_overdue)
+            && run_survey(data_path).await.core.tunnel_count + data_path.admission.count_clients()
+                == 0;
+        self.link.router.borrow_mut().can_accept_locally = !is_empty;
+        Ok((!is_empty).then(|| format!("{kernel_count} opening or closing connections")))
+    }
+
+    /// Retries each step for as long as the target answers.
+    async fn move_addresses(&self) {
+        let (Resources { data_path, helper, .. }, Plan { target, public_ips, .. }) =
+            (self.resources, self.plan);
+        self.evacuations.report_wait(format!("evacuation.address_hook on gateway {target}"));
+        loop {
+            match self.call_target(|| Request::AddAddresses).await {
+                TargetMessage::AddressesAdded(Ok(())) => break,
+                TargetMessage::AddressesAdded(Err(reason)) => {
+                    self.wait_after_failure(anyhow::anyhow!("gateway {target}: {reason}")).await;
+                }
+                _ => {}
+            }
+        }
+        self.has_target_addresses.set(true);
+        self.evacuations.report_wait("evacuation.address_hook on this gateway");
+        while let Err(error) = helper.run_hook(HookAction::Remove, public_ips).await {
+            self.wait_after_failure(error).await;
+        }
+        self.evacuations.report_wait(format!("packets for {public_ips:?} to stop arriving here"));
+        let hook_time = Instant::now();
+        self.wait_while(|| {
+            self.link.last_frame_time.get().max(hook_time).elapsed() < QUIET_DURATION
+        })
+        .await;
+        loop {
+            match self.call_target(|| Request::CountReassignments).await {
+                TargetMessage::PendingReassignments(0) => break,
+                TargetMessage::PendingReassignments(count) => {
+                    self.evacuations
+                        .report_wait(format!("instances to attach {count} tunnels to {target}"));
+                    sleep(RETRY_INTERVAL).await;
+                }
+                _ => {}
+            }
+        }
+        // The remaining tunnels are idle, and this only frees their instances' memory sooner.
+        let _ = timeout(FLUSH_TIMEOUT, data_path.flush_tunnels()).await;
+    }
+
+    /// Returns the target's next message, which may answer an earlier request.
+    async fn call_target(&self, create_request: impl Fn() -> Request) -> TargetMessage {
+        loop {
+            self.link.send_request(create_request());
+            if let Some(message) =
+                self.link.receive_message(Instant::now() + FAILURE_RETRY_INTERVAL).await
+            {
+                return message;
+            }
+        }
+    }
+
+    async fn wait_after_failure(&self, error: anyhow::Error) {
+        tracing::warn!(error = format!("{error:#}"), "a step of the evacuation will be retried");
+        self.evacuations.report_wait(format!("a retry after this failure: {error:#}"));
+        sleep(FAILURE_RETRY_INTERVAL).await;
+    }
+
+    async fn wait_while(&self, is_waiting: impl Fn() -> bool) {
+        while is_waiting() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

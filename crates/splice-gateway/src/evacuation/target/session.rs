@@ -1,0 +1,188 @@
+//! One evacuation at its target: the staged batch, and the addresses that are on their way.
+
+use std::{net::IpAddr, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use socket2::SockRef;
+use splice_gateway_core::{
+    BudgetReservation,
+    evacuation::{Target, TargetAction},
+};
+use splice_net_admin::{
+    Flow, Steering,
+    tcp::{SocketRecord, finish_import},
+};
+
+use crate::evacuation::{
+    Resources,
+    activity::ActivityGuard,
+    helper::{HookAction, Side},
+    messages::{Hello, Record, Request, TargetMessage},
+    worker::{Batch, Entry, run_survey},
+};
+
+pub(super) struct Session {
+    pub(super) source: String,
+    pub(super) evacuation_id: u64,
+    pub(super) ips: Vec<IpAddr>,
+    pub(super) steering: Arc<Steering>,
+    target: Target<StagedBatch>,
+    has_addresses: bool,
+    connection_count: usize,
+    _guard: ActivityGuard,
+}
+
+/// Its flows are fenced, and its sockets are in repair mode.
+struct StagedBatch {
+    batch: Batch,
+    flows: Vec<Flow>,
+    socket_records: Vec<SocketRecord>,
+}
+
+impl Session {
+    pub(super) async fn open(
+        source: String,
+        hello: Hello,
+        guard: ActivityGuard,
+        resources: &Resources,
+    ) -> Result<Self> {
+        let Hello { evacuation_id, public_ips: ips, .. } = hello;
+        let steering = resources.helper.open_steering(Side::Target, &ips).await?;
+        tracing::info!(source, ?ips, "taking the connections of another gateway");
+        let target = Target::default();
+        Ok(Self {
+            source,
+            evacuation_id,
+            ips,
+            steering,
+            target,
+            has_addresses: false,
+            connection_count: 0,
+            _guard: guard,
+        })
+    }
+
+    /// A new `evacuation_id` is that of a restarted source, which may have resumed the staged batch.
+    pub(super) async fn continue_evacuation(&mut self, evacuation_id: u64, resources: &Resources) {
+        if std::mem::replace(&mut self.evacuation_id, evacuation_id) != evacuation_id {
+            let staged = std::mem::take(&mut self.target).take_staged();
+            self.discard_batch(staged, resources).await;
+        }
+    }
+
+    pub(super) async fn close(mut self, resources: &Resources) {
+        let staged = self.target.take_staged();
+        self.discard_batch(staged, resources).await;
+        let Self { source, connection_count, has_addresses, .. } = &self;
+        tracing::info!(source, connection_count, has_addresses, "the evacuation has ended");
+        if let Err(error) = resources.helper.close_steering(&self.ips).await {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "cannot delete the evacuation's local routes"
+            );
+        }
+    }
+
+    pub(super) async fn answer_request(
+        &mut self,
+        request: Request,
+        resources: &Resources,
+    ) -> Option<TargetMessage> {
+        Some(match request {
+            Request::Batch(id, records) => {
+                let superseded = self.target.start_staging(id)?;
+                self.discard_batch(superseded, resources).await;
+                let result = self.stage_batch(records, resources).await;
+                let reason = result.as_ref().err().map(|error| format!("{error:#}"));
+                TargetMessage::Reply(
+                    self.target.finish_staging(id, result.ok()),
+                    reason.unwrap_or_default(),
+                )
+            }
+            Request::Decision(decision) => match self.target.handle_decision(decision)? {
+                TargetAction::Activate(staged, reply) => {
+                    self.activate_batch(staged, resources).await;
+                    TargetMessage::Reply(reply, String::new())
+                }
+                TargetAction::Discard(staged) => {
+                    self.discard_batch(Some(staged), resources).await;
+                    return None;
+                }
+                TargetAction::Send(reply) => TargetMessage::Reply(reply, String::new()),
+            },
+            Request::AddAddresses => {
+                let result = match self.has_addresses {
+                    true => Ok(()),
+                    false => resources.helper.run_hook(HookAction::Add, &self.ips).await,
+                };
+                self.has_addresses = result.is_ok();
+                TargetMessage::AddressesAdded(result.map_err(|error| format!("{error:#}")))
+            }
+            Request::CountReassignments => {
+                let survey = run_survey(&resources.data_path).await;
+                TargetMessage::PendingReassignments(survey.core.pending_reassignment_count)
+            }
+            Request::Close => return None,
+        })
+    }
+
+    async fn stage_batch(
+        &self,
+        records: Vec<(Record, Vec<SocketRecord>)>,
+        Resources { data_path, helper, .. }: &Resources,
+    ) -> Result<StagedBatch> {
+        ensure!(data_path.admission.is_accepting(), "it is draining or shutting down");
+        let (mut entries, mut socket_records) = (Vec::new(), Vec::new());
+        for (record, sockets) in records {
+            entries.push(Entry::from_record(record, sockets.len(), data_path)?);
+            socket_records.extend(sockets);
+        }
+        BudgetReservation::check_budget(&data_path.settings.tunnel)
+            .context("buffer_mib is too low")?;
+        let (available_count, count) =
+            (data_path.admission.count_available_descriptors(), socket_records.len());
+        ensure!(
+            count <= available_count,
+            "it has {available_count} descriptors for {count} connections"
+        );
+        let flows = Vec::from_iter(socket_records.iter().filter_map(SocketRecord::get_flow));
+        for ip in flows.iter().map(|flow| flow.public_address.ip()) {
+            ensure!(self.ips.contains(&ip), "a connection uses {ip}, which does not move");
+        }
+        helper.ping_helper().await?;
+        match helper.import_sockets(&self.steering, &flows, socket_records.clone()).await {
+            Ok(sockets) => Ok(StagedBatch {
+                batch: Batch { entries, sockets: sockets.into() },
+                flows,
+                socket_records,
+            }),
+            Err(error) => {
+                helper.discard_sockets(&self.steering, (&Arc::default(), &flows)).await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn activate_batch(
+        &mut self,
+        staged: StagedBatch,
+        Resources { data_path, helper, .. }: &Resources,
+    ) {
+        let StagedBatch { batch, flows, socket_records } = staged;
+        let window_probes = socket_records.iter().map(SocketRecord::has_unsent_output).collect();
+        helper.resume_sockets(&self.steering, (&batch.sockets, &flows), window_probes).await;
+        for (socket, record) in batch.sockets.iter().zip(&socket_records) {
+            if let Err(error) = finish_import(&SockRef::from(socket), record) {
+                tracing::error!(%error, flow = ?record.get_flow(), "cannot restore a connection's output");
+            }
+        }
+        self.connection_count += socket_records.len();
+        batch.give_to_workers(data_path).await;
+    }
+
+    async fn discard_batch(&self, staged: Option<StagedBatch>, resources: &Resources) {
+        if let Some(StagedBatch { batch, flows, .. }) = staged {
+            resources.helper.discard_sockets(&self.steering, (&batch.sockets, &flows)).await;
+        }
+    }
+}

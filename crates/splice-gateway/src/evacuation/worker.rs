@@ -1,0 +1,215 @@
+//! A worker's part in an evacuation, on both sides. It never stops for the other machine.
+
+use std::{collections::BTreeMap, net::IpAddr, os::fd::OwnedFd, sync::Arc, time::Instant};
+
+use anyhow::{Context, Result};
+use splice_gateway_core::{BudgetReservation, EvacuationSurvey, Service};
+use splice_io::Ring;
+use splice_proto::settings::Settings;
+use tokio::sync::oneshot;
+
+use super::messages::Record;
+use crate::{
+    data_path::DataPath,
+    descriptors::{ExportedDescriptors, ImportedDescriptors},
+    tcp::{self, Connection, ConnectionState},
+    upgrade::{encode_tunnel, messages::TunnelState},
+    worker::{Message, Worker},
+};
+
+/// Runs between two turns.
+pub(crate) type Task = Box<dyn FnOnce(&mut Worker) + Send>;
+
+/// Connections that belong to no worker. Nothing reads or writes their sockets.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub(super) entries: Vec<Entry>,
+    /// The sockets of all entries, in their order.
+    pub(super) sockets: Arc<Vec<OwnedFd>>,
+}
+
+pub(super) struct Entry {
+    pub(super) record: Record,
+    /// For a tunnel. The service stays valid if it is deleted.
+    tunnel: Option<(Arc<Service>, BudgetReservation)>,
+    pub(super) socket_count: usize,
+}
+
+/// What the workers have.
+#[derive(Default)]
+pub(super) struct Survey {
+    pub(super) core: EvacuationSurvey,
+    /// The routed TCP clients of each public address.
+    pub(super) client_counts: BTreeMap<IpAddr, usize>,
+}
+
+pub(super) async fn run_survey(data_path: &DataPath) -> Survey {
+    let mut survey = Survey::default();
+    for index in 0..data_path.mailboxes.get_worker_count() {
+        survey = run_task(data_path, index, move |worker| {
+            worker.core.extend_survey(&mut survey.core);
+            for ip in worker.tcp.clients.iter_public_ips() {
+                *survey.client_counts.entry(ip).or_default() += 1;
+            }
+            survey
+        })
+        .await;
+    }
+    survey
+}
+
+impl Batch {
+    /// Takes about `max_count` connections on `ips` out of the worker at `index`.
+    pub(super) async fn take_from_worker(
+        data_path: &DataPath,
+        index: usize,
+        ips: Arc<[IpAddr]>,
+        max_count: usize,
+    ) -> Self {
+        let settings = data_path.settings.tunnel.clone();
+        run_task(data_path, index, move |worker| worker.take_batch(&ips, max_count, &settings))
+            .await
+    }
+
+    /// Gives the connections to workers, on the source after an abort or on the target after a commit.
+    pub(super) async fn give_to_workers(self, data_path: &DataPath) {
+        let sockets = Arc::into_inner(self.sockets).expect("each call of the helper has ended");
+        let (mut sockets, mut imports) = (sockets.into_iter(), Vec::new());
+        for Entry { record, tunnel, socket_count } in self.entries {
+            let mut descriptors =
+                ImportedDescriptors(sockets.by_ref().take(socket_count).map(Some).collect());
+            match (record, tunnel) {
+                (Record::Tunnel(_, state), Some((service, reservation))) => {
+                    let lease = service.assign_worker();
+                    imports.push(run_task(data_path, lease.worker_index, move |worker| {
+                        drop(reservation);
+                        let result = worker.import_tunnel(&lease.service, &state, descriptors);
+                        worker.core.refresh_imported_backends(&lease.service);
+                        worker.run_actions();
+                        log_import_error(result);
+                    }));
+                }
+                (Record::Tunnel(..), None) => unreachable!("each tunnel's entry has its service"),
+                (Record::Connection(state), _) => log_import_error(
+                    (postcard::from_bytes_exact(&state).map_err(Into::into))
+                        .and_then(|state| data_path.tcp.import_connection(state, &mut descriptors)),
+                ),
+            }
+        }
+        futures_util::future::join_all(imports).await;
+    }
+
+    /// Copies the descriptors, because the worker then drops its own.
+    fn add_entry(
+        &mut self,
+        record: Record,
+        tunnel: Option<(Arc<Service>, BudgetReservation)>,
+        descriptors: &ExportedDescriptors,
+    ) -> Result<()> {
+        let sockets = descriptors.0.iter().map(|descriptor| descriptor.try_clone_to_owned());
+        let sockets = sockets.collect::<Result<Vec<_>, _>>().context("cannot copy a descriptor")?;
+        self.entries.push(Entry { record, tunnel, socket_count: sockets.len() });
+        Arc::get_mut(&mut self.sockets).expect("the batch is not shared yet").extend(sockets);
+        Ok(())
+    }
+
+    fn add_connection(&mut self, connection: &Connection) -> Result<()> {
+        let mut descriptors = ExportedDescriptors::default();
+        let state = postcard::to_vec(&connection.export_state(&mut descriptors)?)?;
+        self.add_entry(Record::Connection(state.into()), None, &descriptors)
+    }
+}
+
+impl Entry {
+    /// Checks a record from another machine, so that no error is left for after the commit.
+    pub(super) fn from_record(
+        record: Record,
+        socket_count: usize,
+        data_path: &DataPath,
+    ) -> Result<Self> {
+        let tunnel = match &record {
+            Record::Tunnel(id, state) => {
+                let state: TunnelState =
+                    postcard::from_bytes_exact(state).context("a tunnel is malformed")?;
+                let reservation =
+                    state.backend.reserve_budget(&data_path.settings.tunnel, Instant::now())?;
+                let service = data_path.directory.get_service(*id);
+                Some((
+                    service.with_context(|| format!("its map has no service {id}"))?,
+                    reservation,
+                ))
+            }
+            Record::Connection(state) => {
+                postcard::from_bytes_exact::<ConnectionState>(state)
+                    .context("a connection is malformed")?;
+                None
+            }
+        };
+        Ok(Self { record, tunnel, socket_count })
+    }
+}
+
+impl Worker {
+    fn take_batch(&mut self, ips: &[IpAddr], max_count: usize, settings: &Arc<Settings>) -> Batch {
+        self.ring.iter().for_each(Ring::quiesce_sockets);
+        self.core.prepare_export();
+        self.run_actions();
+        let clients = &self.tcp.clients;
+        let can_move = |key| clients.get_public_ip(key).is_some_and(|ip| ips.contains(&ip));
+        let selection = self.core.select_batch(max_count, can_move);
+        self.run_actions();
+        let (mut batch, Self { core, links, tcp, .. }) = (Batch::default(), &mut *self);
+        core.take_batch(selection, |service, backend, keys| {
+            let add_tunnel = || {
+                let tunnel = (service.clone(), backend.reserve_budget(settings, Instant::now())?);
+                let (state, descriptors) = encode_tunnel(backend, keys, links, &tcp.clients)?;
+                batch.add_entry(
+                    Record::Tunnel(service.id, state.into()),
+                    Some(tunnel),
+                    &descriptors,
+                )
+            };
+            let is_added = add_tunnel().map_err(log_export_error).is_ok();
+            keys.clients
+                .iter()
+                .filter(|_| is_added)
+                .for_each(|&key| tcp.clients.release_client(key));
+            is_added
+        });
+        let free_count = max_count.saturating_sub(batch.sockets.len());
+        for connection in tcp.handshakes.take_connections(ips, free_count) {
+            if batch.add_connection(&connection).map_err(log_export_error).is_err() {
+                tcp.handle_message(tcp::Message::Connection(connection), core);
+            }
+        }
+        self.run_actions();
+        batch
+    }
+}
+
+/// Sends `task` at once. The result never arrives if the process stops first.
+fn run_task<T: Send + 'static, F: FnOnce(&mut Worker) -> T + Send + 'static>(
+    data_path: &DataPath,
+    worker_index: usize,
+    task: F,
+) -> impl Future<Output = T> + use<T, F> {
+    let (sender, result) = oneshot::channel();
+    let message = Message::EvacuationTask(Box::new(move |worker| _ = sender.send(task(worker))));
+    data_path.mailboxes.send(worker_index, message);
+    async move {
+        match result.await {
+            Ok(value) => value,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+fn log_export_error(error: anyhow::Error) {
+    tracing::warn!(error = format!("{error:#}"), "connections wait for a later batch");
+}
+
+fn log_import_error(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::error!(error = format!("{error:#}"), "cannot continue an evacuated connection");
+    }
+}
