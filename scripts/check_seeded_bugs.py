@@ -502,6 +502,22 @@ BUGS = [
         "P8",
         ("--floods",),
     ),
+    Bug(
+        "resume a committed batch after a timeout",
+        "splice-gateway-core/src/evacuation/source.rs",
+        "Some(SourceAction::Resend(self.decision))",
+        "Some(if IS_ENABLED { self.abort_batch(id) } else { SourceAction::Resend(self.decision) })",
+        "P11",
+        ("--evacuations",),
+    ),
+    Bug(
+        "leave an evacuated tunnel with its source",
+        "splice-proto/src/holder/input.rs",
+        "if owned.owner.name != link.gateway_name {",
+        "if !IS_ENABLED && owned.owner.name != link.gateway_name {",
+        "P2",
+        ("--evacuations",),
+    ),
 ]
 
 

@@ -53,6 +53,9 @@ pub struct Options {
     /// Also pass new clients through admission and the handshake queue, while one source floods them.
     #[arg(long = "floods")]
     pub has_floods: bool,
+    /// Also pass tunnels and their TCP clients from one gateway to another.
+    #[arg(long = "evacuations")]
+    pub has_evacuations: bool,
 }
 
 pub struct Environment {

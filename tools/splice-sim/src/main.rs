@@ -258,6 +258,36 @@ mod tests {
     }
 
     #[test]
+    fn evacuation_resets_only_the_clients_of_a_crashed_gateway() {
+        let options = Options { has_evacuations: true, ..Options::default() };
+        let coverage = run_seeds(0..400, options).expect("seed failed");
+        for name in [
+            "evacuations",
+            "evacuated batches",
+            "aborted batches",
+            "steps of a batch with a paused or cut off gateway",
+            "restarts of an idle source",
+            "restarts of a source in a batch",
+            "restarts of an idle target",
+            "restarts of a target after a commit",
+            "releases",
+            "takeovers",
+        ] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+        let coverage =
+            run_seeds(0..60, Options { has_replicas: true, ..options }).expect("seed failed");
+        for name in ["evacuated batches", "host failures in sync"] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn target_refuses_a_tunnel_that_is_ahead_of_its_map() {
+        run_simulation(2167, Options { has_evacuations: true, ..Options::default() });
+    }
+
+    #[test]
     fn seed_determines_the_run() {
         for seed in 0..20 {
             assert_eq!(

@@ -14,7 +14,7 @@ use crate::{
     environment::{Coverage, Environment, Options},
     failover,
     fault::Health,
-    gateway::Gateway,
+    gateway::{Evacuation, Gateway},
     instance::Instance,
     loss_oracle::LossOracle,
     zone_faults::{ZONE_COUNT, get_zone},
@@ -24,11 +24,14 @@ pub const SERVICE_COUNT: usize = 2;
 const FAULT_STEP_COUNT: usize = 400;
 /// P7: every service serves through every gateway within this time after the last fault.
 const DRAIN_TIMEOUT_MS: u64 = 25_000;
+/// Only the tunnel timeout frees the streams that a crash in an evacuation has left at an instance.
+const EVACUATION_DRAIN_TIMEOUT_MS: u64 = DRAIN_TIMEOUT_MS + 65_000;
 const LIVE_FENCE_SEED_INTERVAL: u64 = 10;
 
 pub struct World {
     pub environment: Environment,
     pub gateways: Vec<Gateway>,
+    pub evacuation: Option<Evacuation>,
     pub agents: Vec<Agent>,
     pub instances: BTreeMap<InstanceId, Instance>,
     /// Services with a fault on one of their instances. No other may be taken over.
@@ -54,6 +57,9 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         if world.environment.draw_bool(0.015) {
             let index = world.environment.draw_index(world.gateways.len());
             world.gateways[index].start_upgrade(&mut world.environment);
+        }
+        if options.has_evacuations && world.environment.draw_bool(0.015) {
+            world.inject_evacuation_fault();
         }
         if options.has_operations && world.environment.draw_bool(0.05) {
             world.request_operation();
@@ -140,7 +146,15 @@ impl World {
             .map(|index| Gateway::new(format!("gateway{index}"), &mut environment))
             .collect();
         let (instances, disturbed_services, loss_oracle) = Default::default();
-        Self { environment, gateways, agents, instances, disturbed_services, loss_oracle }
+        Self {
+            environment,
+            gateways,
+            evacuation: None,
+            agents,
+            instances,
+            disturbed_services,
+            loss_oracle,
+        }
     }
 
     pub fn run_step(&mut self, max_step_ms: usize) {
@@ -153,6 +167,9 @@ impl World {
         let decisions = has_quorum.then(|| control.scheduler.plan(&control.map, *now_ms));
         self.observe_paths();
         decisions.iter().flatten().for_each(|command| self.check_decision(command));
+        if self.environment.options.has_evacuations {
+            self.advance_evacuation();
+        }
         let Self { environment, gateways, agents, instances, .. } = self;
         for instance in instances.values_mut() {
             if is_scheduled(&instance.health, environment) {
@@ -211,7 +228,9 @@ impl World {
     /// Runs until everything has finished, and checks that no takeover was needless.
     fn drain(&mut self, has_lost_host: bool) {
         let options = self.environment.options;
-        let deadline_ms = self.environment.now_ms + DRAIN_TIMEOUT_MS;
+        let timeout_ms =
+            if options.has_evacuations { EVACUATION_DRAIN_TIMEOUT_MS } else { DRAIN_TIMEOUT_MS };
+        let deadline_ms = self.environment.now_ms + timeout_ms;
         while !self.is_drained() {
             let is_on_time = self.environment.now_ms < deadline_ms;
             assert!(
@@ -246,6 +265,7 @@ impl World {
 
     fn is_drained(&self) -> bool {
         self.gateways.iter().all(|gateway| gateway.is_drained(SERVICE_COUNT))
+            && self.evacuation.is_none()
             && self.instances.values().all(Instance::is_drained)
             && self.environment.network.len() == count_instances(self.environment.options)
             && (!self.environment.options.has_replicas || self.list_protected_instances().is_some())

@@ -13,6 +13,7 @@ use splice_proto::{
 use super::{BackendKeys, BackendState, WorkerCore};
 use crate::{
     backend::BackendClass,
+    directory::Directory,
     key::{ClientKey, ServiceKey},
     service::Service,
 };
@@ -42,6 +43,12 @@ pub struct BudgetReservation(
 );
 
 impl BackendState {
+    /// Returns the service, unless `directory` lacks it or a takeover that the source has applied.
+    pub fn find_service(&self, directory: &Directory) -> Option<Arc<Service>> {
+        let service = directory.get_service(self.service_id)?;
+        (service.get_route()?.generation >= self.upstream.get_generation()).then_some(service)
+    }
+
     /// It may exceed the budget, which [`BudgetReservation::check_budget`] then shows.
     pub fn reserve_budget(
         &self,

@@ -133,9 +133,9 @@ impl Entry {
                     postcard::from_bytes_exact(state).context("a tunnel is malformed")?;
                 let reservation =
                     state.backend.reserve_budget(&data_path.settings.tunnel, Instant::now())?;
-                let service = data_path.directory.get_service(*id);
+                let service = state.backend.find_service(&data_path.directory);
                 Some((
-                    service.with_context(|| format!("its map has no service {id}"))?,
+                    service.with_context(|| format!("its route of service {id} is stale"))?,
                     reservation,
                 ))
             }

@@ -68,6 +68,22 @@ impl Clients {
         }
     }
 
+    /// Lets the gateway of `target` answer for a peer, after an evacuation has moved it there.
+    pub fn pass_peer(&mut self, peer: &SharedPeer, target: &mut Self) {
+        let indexes = peer.borrow().list_indexes();
+        self.peers.retain(|other| !Rc::ptr_eq(other, peer));
+        self.connection_indexes.retain(|index| !indexes.contains(index));
+        target.peers.push(peer.clone());
+        target.connection_indexes.extend(indexes);
+    }
+
+    /// Ends a peer that was committed to a gateway which has crashed, unless it was passed there.
+    pub fn lose_peer(&mut self, peer: &SharedPeer, environment: &mut Environment) {
+        for peer in self.peers.extract_if(.., |other| Rc::ptr_eq(other, peer)) {
+            peer.borrow().plan_reset(environment);
+        }
+    }
+
     pub fn is_drained(&self, url_count: usize) -> bool {
         self.peers.is_empty() && self.served_addresses.len() == url_count
     }

@@ -1,6 +1,7 @@
 //! A gateway: the production core on simulated sockets, in one or more processes.
 
 mod acceptor;
+mod evacuation;
 mod leg;
 mod process;
 mod upgrade;
@@ -10,6 +11,8 @@ use std::time::Duration;
 
 pub use acceptor::AcceptedConnection;
 use acceptor::Acceptor;
+pub use evacuation::Evacuation;
+use evacuation::Role;
 use process::Process;
 use splice_api::GatewayRegistration;
 use splice_gateway_core::{
@@ -37,6 +40,8 @@ pub struct Gateway {
     processes: Vec<Process>,
     predecessors: ProcessTable,
     upgrade: Option<Upgrade>,
+    evacuation_role: Option<Role>,
+    start_count: usize,
     /// `None` without `--floods`: each client is then routed when it connects.
     acceptor: Option<Acceptor>,
     clients: Clients,
@@ -46,14 +51,24 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(name: String, environment: &mut Environment) -> Self {
+        // Only a reassignment compares the ids of two gateways.
+        let is_random = environment.options.has_evacuations;
+        let boot_id =
+            if is_random { environment.draw_index(usize::MAX) as u64 } else { environment.now_ms };
+        Self::with_boot_id(name, boot_id, environment)
+    }
+
+    fn with_boot_id(name: String, boot_id: u64, environment: &mut Environment) -> Self {
         Self {
             health: Health::default(),
-            boot_id: environment.now_ms,
+            boot_id,
             incarnation: Incarnation(0),
-            processes: vec![Process::new(&name, 0, environment.now_ms, environment)],
+            processes: vec![Process::new(&name, 0, boot_id, environment)],
             name,
             predecessors: ProcessTable::default(),
             upgrade: None,
+            evacuation_role: None,
+            start_count: 1,
             acceptor: environment.options.has_floods.then(|| Acceptor::new(environment)),
             clients: Clients::default(),
             relays: Vec::new(),
@@ -63,7 +78,13 @@ impl Gateway {
 
     pub fn restart_process(&mut self, environment: &mut Environment) {
         self.clients.plan_resets(environment);
-        *self = Self::new(self.name.clone(), environment);
+        let Self { evacuation_role, start_count, .. } = *self;
+        let restarted = match evacuation_role {
+            // It has stored the id with its evacuation.
+            Some(Role::Source) => Self::with_boot_id(self.name.clone(), self.boot_id, environment),
+            _ => Self::new(self.name.clone(), environment),
+        };
+        *self = Self { evacuation_role, start_count: start_count + 1, ..restarted };
     }
 
     /// Returns whether every connection has ended, and all memory is back in the budget.

@@ -1,12 +1,13 @@
 //! An upgrade: the production state machines, on a channel that delays, and a successor that may fail.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use splice_gateway_core::{
-    BackendState,
+    BackendKeys, BackendState, ClientKey, LinkKey, Service,
     http::Exchange,
     relay::TcpRelay,
     upgrade::{
@@ -46,11 +47,41 @@ pub(super) struct Upgrade {
 }
 
 /// One encoded [`TunnelState`] with its sockets.
-struct Export {
+#[derive(Clone)]
+pub(super) struct Export {
     worker_index: usize,
     state: Vec<u8>,
     links: Vec<Link>,
-    peers: Vec<SharedPeer>,
+    pub peers: Vec<SharedPeer>,
+}
+
+impl Export {
+    pub fn decode_backend(&self) -> BackendState {
+        postcard::take_from_bytes(&self.state).expect("the state decodes").0
+    }
+}
+
+pub(super) fn export_tunnel(
+    backend: BackendState,
+    keys: &BackendKeys,
+    worker_index: usize,
+    links: &BTreeMap<LinkKey, Link>,
+    legs: &BTreeMap<ClientKey, Leg>,
+) -> Export {
+    let export_relay = |leg: &Leg| match &leg.transport {
+        Transport::Tcp(relay, _) => {
+            (relay.exchange.as_deref().map(Exchange::export_state), relay.export_state())
+        }
+        Transport::Quic(_) => panic!("P2: a QUIC client is exported"),
+    };
+    let legs = keys.clients.iter().map(|key| &legs[key]);
+    let state: TunnelState = (backend, legs.clone().map(export_relay).collect());
+    Export {
+        worker_index,
+        state: postcard::to_vec(&state).expect("the state is serializable"),
+        links: keys.links.iter().map(|key| links[key].clone()).collect(),
+        peers: legs.map(|leg| leg.peer.clone()).collect(),
+    }
 }
 
 impl Gateway {
@@ -58,7 +89,10 @@ impl Gateway {
     pub fn start_upgrade(&mut self, environment: &mut Environment) {
         let predecessor_index = self.processes.len() - 1;
         let newest = self.processes.last_mut().expect("a gateway has a process");
-        if self.upgrade.is_some() || newest.watch.version.is_none() {
+        if self.upgrade.is_some()
+            || self.evacuation_role.is_some()
+            || newest.watch.version.is_none()
+        {
             return;
         }
         environment.print_trace(&self.name, "upgrade");
@@ -152,7 +186,9 @@ impl Upgrade {
         let action = successor.handle_input(input).expect("the predecessor follows the protocol");
         self.is_waiting_for_workers = action == SuccessorAction::WaitForWorkers;
         match action {
-            SuccessorAction::Import(index) => process.import_tunnel(index, export?, environment),
+            SuccessorAction::Import(index) => {
+                process.import_tunnel(index, export?, None, environment)
+            }
             SuccessorAction::WaitForWorkers => {}
             _ if self.is_shut_down => self.successor = None,
             SuccessorAction::SendPrepared => self.replies.push_back(Reply::Prepared),
@@ -208,21 +244,9 @@ impl Worker {
         self.core.prepare_export();
         self.run_actions(environment);
         self.is_frozen = true;
-        let export_relay = |leg: &Leg| match &leg.transport {
-            Transport::Tcp(relay, _) => {
-                (relay.exchange.as_deref().map(Exchange::export_state), relay.export_state())
-            }
-            Transport::Quic(_) => panic!("P2: an upgrade exports a QUIC client"),
-        };
-        let exports = self.core.export_backends().map(|(backend, keys)| {
-            let legs = keys.clients.iter().map(|key| &self.legs[key]);
-            let state: TunnelState = (backend, legs.clone().map(export_relay).collect());
-            Export {
-                worker_index: self.core.worker_index(),
-                state: postcard::to_vec(&state).expect("the state is serializable"),
-                links: keys.links.iter().map(|key| self.links[key].clone()).collect(),
-                peers: legs.map(|leg| leg.peer.clone()).collect(),
-            }
+        let worker_index = self.core.worker_index();
+        let exports = (self.core.export_backends()).map(|(backend, keys)| {
+            export_tunnel(backend, &keys, worker_index, &self.links, &self.legs)
         });
         exports.collect()
     }
@@ -241,16 +265,18 @@ impl Worker {
 }
 
 impl Process {
-    fn import_tunnel(
+    /// Without `service`, the map must have it.
+    pub(super) fn import_tunnel(
         &mut self,
         worker_index: usize,
         export: Export,
+        service: Option<Arc<Service>>,
         environment: &mut Environment,
     ) {
         let (backend, relays): TunnelState =
             postcard::from_bytes_exact(&export.state).expect("the state decodes");
-        let service =
-            self.directory.get_service(backend.service_id).expect("the offer has the service");
+        let service = service.or_else(|| self.directory.get_service(backend.service_id));
+        let service = service.expect("the offer has the service");
         let worker = &mut self.workers[worker_index];
         worker.start_turn(environment);
         let keys = worker
