@@ -31,7 +31,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The working directory of a process image](image-working-directory.md)
 - [The files that a process image writes outside its working directory](image-host-files.md)
 - [Moving a process image to a patched host](image-patched-hosts.md)
-- [A moved file has another inode number, so an open SQLite database refuses](image-inode-numbers.md)
+- [A moved file keeps its device and inode numbers](image-inode-numbers.md)
+- [One thread traces a forwarded server for all its life](image-call-tracing.md)
 
 ## Gateways
 

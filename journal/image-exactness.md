@@ -15,8 +15,7 @@ system call. A seccomp filter reports every call that is not listed, and the cal
 | **Report it, and refuse later moves** | 3 to 4 µs for each such call. An allowed call costs about 10 ns, or 150 ns if the filter reads an argument. |
 
 Reading all 60 carried options of 2,000 sockets would take eight times as long as reading 7. So the filter reports the rarer ones, and a scan
-reads only those that were used. A reported call fails with `EINTR` if a handler without `SA_RESTART` runs before the monitor has received
-it. That is why the options that servers set for each connection are never reported.
+reads only those that were used. A reported call [stops its thread](image-call-tracing.md), so the options that servers set for each connection are never reported.
 
 ## The differential test
 

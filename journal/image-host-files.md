@@ -53,7 +53,6 @@ A private `/tmp` would be simplest, but servers find sockets and input there. So
 The last column is the real price. Until the monitor has received a notification, the kernel lets a signal interrupt the call, and
 `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after that. A handler without `SA_RESTART` then makes the call fail with `EINTR`, as it may on NFS.
 The measured program does nothing but open files, under 1,000 such signals a second. A time slice of 100 µs for the monitor's thread
-did not help: 463 of 3,883 signals against 469 of 3,757, in six runs each at a load average of 84. It is a known issue.
+did not help: 463 of 3,883 signals against 469 of 3,757, in six runs each at a load average of 84.
 
-The fix is `SECCOMP_RET_TRACE`, because no signal interrupts a ptrace stop. One thread would have to seize every thread of the program from its
-`execve`, follow clones, forward signals and group stops, and also run the moves, whose tracer now lives only as long as a move. Each signal would then cost a stop, which Go's preemption sends often.
+So `SECCOMP_RET_TRACE` has [replaced the notifications](image-call-tracing.md) after all.

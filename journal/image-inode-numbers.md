@@ -1,4 +1,4 @@
-# A moved file has another inode number, so an open SQLite database refuses
+# A moved file keeps its device and inode numbers
 
 ## Problem
 
@@ -20,22 +20,48 @@ and passed, because its second connection only read.
 
 ## Options
 
-Only the last one was built, so the others have no measurements.
-
 | option | assessment |
 |---|---|
 | Create the copy with the same number | Ordinary file systems and tmpfs have no call for that. |
-| Answer `stat` calls from the seccomp monitor, with a table from new to old numbers | The table would travel with the image. The monitor would resolve paths with the caller's rights, and also rewrite `getdents` and `/proc`. A signal can fail a notified call with `EINTR`, which no program expects of `fstat`. |
 | A FUSE file system for the working directory | It chooses `st_ino`, but not `st_dev`, which SQLite compares too. Agents would need `/dev/fuse`, and the sidecar would serve every lookup. |
 | Replace the pair of numbers in the program's memory | It is not exact: a stopped thread may hold the old pair in registers, and other libraries store it hashed. |
-| Refuse while a database is open | Chosen. It reads 16 bytes of each open file whose size is a multiple of 512. |
+| Refuse while a database is open | Built first, and removed. It recognized a header, a WAL index or an extension, so it missed encrypted databases and every other program. |
+| Answer `stat` from a seccomp notification | A signal can fail it with `EINTR`, and the monitor would resolve paths with the caller's rights. |
+| **Let the call run, and correct its result** | Chosen. The [tracer](image-call-tracing.md) does it for `stat`, `statx` and `getdents`. |
 
-Answering `stat` is the way to move an open database, once the monitor can intercept calls without `EINTR`, as with `SECCOMP_RET_TRACE`.
-Only a restored process needs it, and only for files that were open at a move.
+## The table
+
+The target knows each copy's numbers and its original's. It composes them with the source's table, so the numbers last through any number of moves.
+Deleted files need no care: when a new file reuses a copy's real number, it reuses the visible one, as on any file system.
+
+Two files must never look equal, and on one machine ext4 hands out the source's numbers again at once. So a file whose real number is taken gets another.
+The first design completed the table to a permutation, by giving that file the real identity of the copy. The differential test then found a new
+directory on the device of a memfd, because a deleted file's copy is one. Now the file keeps its device, and gets its number plus 2^44.
+Devices are mapped too, so that a new file has the device of its directory.
+
+Only a restored program with a copied file pays. A held file of the host is in the table, but does not switch it on.
+
+## The cost
+
+Two ptrace stops make a `stat` many times slower, and all threads share one tracer. A file server makes one to three such calls for each request.
+So the target also redirects the C library's wrappers to a stub in the process, which makes the call and looks the result up in a shared table.
+
+- A site is any instruction of 5 bytes before `syscall`: `mov eax, NUMBER`, or the last load of glibc's `syscall`, through which Node.js calls `statx`.
+  Only that instruction becomes a jump, so a thread may be stopped anywhere. A missed site is slow, never wrong.
+- A move may stop a thread between the call and the lookup, also below a signal handler's frame. The stub then finds another generation in the table, and repeats the call.
+- Go makes its calls from its own code, on stacks and at addresses that its runtime checks. It is not patched, and neither is a program that starts after the move, until the next one.
+
+Microseconds per call from Python, 5,000 calls in each of three alternating runs, with a release build at a load average of 55 on 32 cores:
+
+| call | without namespaces | before a move | after a move |
+|---|---|---|---|
+| `stat` through glibc, with the stub | 1.6 to 1.8 | 1.4 to 2.2 | 1.8 to 3.0 |
+| `statx` through `syscall`, with the stub | 1.5 to 2.0 | 1.8 to 2.4 | 1.9 to 2.9 |
+| `stat` at a site without the stub | 1.3 to 1.7 | 1.5 to 2.2 | 28 to 49 |
+| Listing a directory of one file | 5.4 to 7.6 | 6.3 to 7.8 | 53 to 95 |
+
+So the tracer alone costs 16 to 30 times the call, and the stub brings that to between 1.0 and 1.9 times.
 
 ## What remains
 
-A database is recognized by its header, by its WAL index, or by its extension while it is empty. Outside WAL mode, an encrypted one or an
-empty one with another name is missed, and its writes fail after a move.
-Other programs that compare inode numbers see a replaced file: a log follower reads it again, for example.
-Closed and in-memory databases move.
+Files of the host that are closed or only mapped have the target's numbers. Change times and creation times are those of the copies.
