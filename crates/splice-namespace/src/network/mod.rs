@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use self::netlink::{Attributes, CREATE_FLAGS};
-pub use self::queue::{PacketId, PacketQueue, Verdict};
+pub use self::queue::{PacketId, PacketQueue, ReplyQueue, Verdict};
 use crate::SocketFactory;
 
 /// The program's own address, from the range that RFC 7335 reserves for use inside one host.

@@ -8,9 +8,11 @@ use std::{
 use socket2::{Domain, Socket, Type};
 
 use super::netlink::{self, Attributes, find_attribute, split_message, start_netfilter_body};
+use super::rules;
 use crate::SocketFactory;
 
 pub(super) const QUEUE_NUMBER: u16 = 0;
+pub(super) const REPLY_QUEUE_NUMBER: u16 = 1;
 const MAX_PACKET_BYTES: u32 = 0xffff;
 /// The rest is for the message's other attributes.
 const BUFFER_BYTES: usize = MAX_PACKET_BYTES as usize + 4096;
@@ -44,11 +46,14 @@ pub struct PacketQueue(Socket);
 
 impl PacketQueue {
     pub fn open(sockets: &SocketFactory) -> io::Result<Self> {
-        let (domain, protocol) = (Domain::from(libc::AF_NETLINK), libc::NETLINK_NETFILTER.into());
-        let socket = sockets.create_socket(domain, Type::RAW, Some(protocol))?;
+        Self::bind(sockets, QUEUE_NUMBER)
+    }
+
+    fn bind(sockets: &SocketFactory, number: u16) -> io::Result<Self> {
+        let socket = open_netfilter_socket(sockets)?;
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let copy_mode = [&MAX_PACKET_BYTES.to_be_bytes()[..], &[libc::NFQNL_COPY_PACKET as u8]];
-        let body = start_netfilter_body(libc::AF_UNSPEC, QUEUE_NUMBER)
+        let body = start_netfilter_body(libc::AF_UNSPEC, number)
             .add_bytes(libc::NFQA_CFG_CMD as u16, &[libc::NFQNL_CFG_CMD_BIND as u8, 0, 0, 0])
             .add_bytes(libc::NFQA_CFG_PARAMS as u16, &copy_mode.concat())
             .add_integer(libc::NFQA_CFG_QUEUE_MAXLEN as u16, MAX_PACKET_COUNT);
@@ -83,6 +88,57 @@ impl PacketQueue {
     }
 }
 
+/// The datagrams that the program sends from one port, before they reach the [`PacketQueue`].
+pub struct ReplyQueue {
+    queue: PacketQueue,
+    /// The last packet that was received and has no verdict.
+    last_id: Option<PacketId>,
+    /// The last such packet before it.
+    previous_id: Option<PacketId>,
+    _rule_socket: Socket,
+}
+
+impl ReplyQueue {
+    /// A namespace can have only one, and drops those datagrams after its close.
+    pub fn open(sockets: &SocketFactory, port: u16) -> io::Result<Self> {
+        let queue = PacketQueue::bind(sockets, REPLY_QUEUE_NUMBER)?;
+        let _rule_socket = rules::install_reply_rule(|| open_netfilter_socket(sockets), port)?;
+        Ok(Self { queue, last_id: None, previous_id: None, _rule_socket })
+    }
+
+    /// Like [`PacketQueue::receive_packet`]. The kernel keeps the packet until one of the next calls.
+    pub fn receive_packet<'a>(&mut self, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        let (id, packet) = self.queue.receive_packet(buffer)?;
+        self.previous_id = self.last_id.replace(id);
+        Ok(packet)
+    }
+
+    /// Lets the packet that was just received continue, as if this queue did not exist.
+    pub fn release_last_packet(&mut self) -> io::Result<()> {
+        let id = std::mem::replace(&mut self.last_id, self.previous_id.take());
+        self.send_verdict(libc::NFQNL_MSG_VERDICT, libc::NF_ACCEPT, id)
+    }
+
+    /// Drops all other packets that were received, with one system call.
+    pub fn discard_packets(&mut self) -> io::Result<()> {
+        let id = self.last_id.take();
+        self.send_verdict(libc::NFQNL_MSG_VERDICT_BATCH, libc::NF_DROP, id)
+    }
+
+    fn send_verdict(&self, kind: i32, code: i32, id: Option<PacketId>) -> io::Result<()> {
+        let Some(PacketId(id)) = id else { return Ok(()) };
+        let body = start_netfilter_body(libc::AF_UNSPEC, REPLY_QUEUE_NUMBER)
+            .add_bytes(libc::NFQA_VERDICT_HDR as u16, &[code.to_be_bytes(), id].concat());
+        self.queue.0.send(&encode_message(kind, 0, body)).map(drop)
+    }
+}
+
+impl AsFd for ReplyQueue {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.queue.as_fd()
+    }
+}
+
 impl AsFd for PacketQueue {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
@@ -93,6 +149,11 @@ impl AsRawFd for PacketQueue {
     fn as_raw_fd(&self) -> RawFd {
         self.0.as_raw_fd()
     }
+}
+
+fn open_netfilter_socket(sockets: &SocketFactory) -> io::Result<Socket> {
+    let (domain, protocol) = (Domain::from(libc::AF_NETLINK), libc::NETLINK_NETFILTER.into());
+    sockets.create_socket(domain, Type::RAW, Some(protocol))
 }
 
 fn encode_message(kind: i32, flags: i32, body: Attributes) -> Vec<u8> {

@@ -9,13 +9,14 @@ use std::{
 
 use libc::{NFPROTO_INET, NFPROTO_IPV4, NFPROTO_IPV6, NFT_CMP_EQ, NFT_CMP_NEQ, NFT_REG_1};
 
+use socket2::Socket;
+
 use super::{
     DIVERT_PORT, PROGRAM_IPV4, PROGRAM_IPV6, Verdict,
     netlink::{self, Attributes, CREATE_FLAGS, start_netfilter_body},
-    queue::QUEUE_NUMBER,
+    queue::{QUEUE_NUMBER, REPLY_QUEUE_NUMBER},
 };
 
-const TABLE_NAME: &str = "splice";
 const TCP_FLAGS_OFFSET: i32 = 13;
 const TCP_SYN: u8 = 0x02;
 const TCP_ACK: u8 = 0x10;
@@ -28,15 +29,42 @@ const NFT_SOCKET_WILDCARD: i32 = 2;
 struct Rule(Attributes);
 
 pub(super) fn install_rules(has_ipv6: bool) -> io::Result<()> {
+    try_queue_expressions(QUEUE_NUMBER, |name, data| {
+        let chains = [(0, list_queue_rules(name, data)), (1, list_verdict_rules(has_ipv6))];
+        send_table(&netlink::open_socket(libc::NETLINK_NETFILTER)?, "splice", chains)
+    })
+}
+
+/// Queues each unmarked datagram from `port`, ahead of the other rules. Returns its netlink socket,
+/// whose close would wait for an RCU grace period.
+pub(super) fn install_reply_rule(
+    open_socket: impl Fn() -> io::Result<Socket>,
+    port: u16,
+) -> io::Result<Socket> {
+    try_queue_expressions(REPLY_QUEUE_NUMBER, |name, data| {
+        let rule = (Rule::default().match_byte(libc::NFT_META_L4PROTO, libc::IPPROTO_UDP))
+            .load_meta(libc::NFT_META_MARK)
+            .compare(NFT_CMP_EQ, &[0; 4])
+            .load_payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, 0, 2)
+            .compare(NFT_CMP_EQ, &port.to_be_bytes());
+        let socket = open_socket()?;
+        send_table(&socket, "replies", [(-1, vec![rule.add_expression(name, data)])])?;
+        Ok(socket)
+    })
+}
+
+/// Calls `install` with each expression that sends a packet to the queue `number`, until one works.
+fn try_queue_expressions<T>(
+    number: u16,
+    install: impl Fn(&str, Attributes) -> io::Result<T>,
+) -> io::Result<T> {
     // Some kernels have only the xtables target of the same function.
-    let queue = Attributes::default().add_bytes(1, &QUEUE_NUMBER.to_be_bytes());
+    let queue = Attributes::default().add_bytes(1, &number.to_be_bytes());
     let target = Attributes::default()
         .add_string(1, "NFQUEUE")
         .add_integer(2, 0)
-        .add_bytes(3, &u64::from(QUEUE_NUMBER).to_ne_bytes());
-    let send_with =
-        |name, data| send_table([list_queue_rules(name, data), list_verdict_rules(has_ipv6)]);
-    send_with("queue", queue).or_else(|_| send_with("target", target))
+        .add_bytes(3, &u64::from(number).to_ne_bytes());
+    install("queue", queue).or_else(|_| install("target", target))
 }
 
 /// Queues each unmarked SYN, and each unmarked datagram for which the program has no socket.
@@ -107,14 +135,18 @@ fn list_verdict_rules(has_ipv6: bool) -> Vec<Rule> {
     rules
 }
 
-/// Creates one table, with a prerouting chain for each list. A queued packet continues in the next.
-fn send_table(chains: [Vec<Rule>; 2]) -> io::Result<()> {
-    let start_body = || start_netfilter_body(NFPROTO_INET, 0).add_string(1, TABLE_NAME);
+/// Creates one table, with a prerouting chain for each priority. A queued packet continues in the next.
+fn send_table(
+    socket: &Socket,
+    table_name: &str,
+    chains: impl IntoIterator<Item = (i32, Vec<Rule>)>,
+) -> io::Result<()> {
+    let start_body = || start_netfilter_body(NFPROTO_INET, 0).add_string(1, table_name);
     let encode_request = |kind: i32, body: Attributes| {
         body.into_message(libc::NFNL_SUBSYS_NFTABLES << 8 | kind, CREATE_FLAGS | libc::NLM_F_APPEND)
     };
     let mut requests = vec![encode_request(libc::NFT_MSG_NEWTABLE, start_body())];
-    for (priority, rules) in (0..).zip(chains) {
+    for (priority, rules) in chains {
         let name = format!("step{priority}");
         let hook = Attributes::default()
             .add_integer(1, libc::NF_INET_PRE_ROUTING)
@@ -130,8 +162,7 @@ fn send_table(chains: [Vec<Rule>; 2]) -> io::Result<()> {
         let subsystem = libc::NFNL_SUBSYS_NFTABLES as u16;
         start_netfilter_body(libc::AF_UNSPEC, subsystem).into_message(kind, 0)
     });
-    let socket = netlink::open_socket(libc::NETLINK_NETFILTER)?;
-    netlink::send_requests(&socket, &[begin, requests.concat(), end].concat(), requests.len())
+    netlink::send_requests(socket, &[begin, requests.concat(), end].concat(), requests.len())
 }
 
 fn encode_value(value: &[u8]) -> Attributes {

@@ -13,7 +13,8 @@ use splice_sdk::ClientInfo;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ForwardArguments {
-    /// Relay each stream to this TCP address, on which COMMAND listens. With port 0, the sidecar
+    /// Relay each stream and UDP flow to this address, on which COMMAND listens.
+    /// With port 0, the sidecar
     /// picks one. COMMAND gets the port as $PORT, and in place of {port} in its arguments.
     #[arg(id = "forward", long, value_name = "HOST:PORT", value_parser = resolve_address)]
     pub(super) address: Option<SocketAddr>,

@@ -4,6 +4,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -19,8 +20,13 @@ use super::{
 };
 use crate::network::socket_table::{SocketEntry, SocketTable};
 
+/// How long TCP clients wait for the listener of a server that has bound only its UDP port so far.
+const TCP_START_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub(super) struct Connector {
     address: SocketAddr,
+    /// When a server that has never listened on TCP became ready.
+    udp_start_time: Option<Instant>,
     network: ServerNetwork,
 }
 
@@ -33,6 +39,7 @@ enum ServerNetwork {
     },
     Host {
         check: ListenerCheck,
+        udp_check: ListenerCheck,
         host_address: HostAddress,
     },
 }
@@ -40,21 +47,66 @@ enum ServerNetwork {
 impl Connector {
     pub fn for_namespace(address: SocketAddr, sockets: &SocketFactory) -> Result<Self> {
         let (table, sockets) = (SocketTable::open(Some(sockets))?, sockets.clone());
-        Ok(Self { address, network: ServerNetwork::Namespace { sockets, table, listeners: None } })
+        Ok(Self {
+            address,
+            udp_start_time: None,
+            network: ServerNetwork::Namespace { sockets, table, listeners: None },
+        })
     }
 
     pub fn for_host(address: SocketAddr, child_pid: i32, control: &[SocketAddr]) -> Self {
-        let check = ListenerCheck::new(address, child_pid);
+        let check = ListenerCheck::new(address, child_pid, SocketTable::list_listeners);
+        let udp_check = ListenerCheck::new(address, child_pid, SocketTable::list_udp_sockets);
         let host_address = HostAddress::new(address, control);
-        Self { address, network: ServerNetwork::Host { check, host_address } }
+        Self {
+            address,
+            udp_start_time: None,
+            network: ServerNetwork::Host { check, udp_check, host_address },
+        }
     }
 
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
-    /// Fails if another process has the server's port.
+    /// Returns whether the server has its port for TCP or UDP. Fails if another process has it for TCP.
     pub fn is_server_listening(&mut self) -> Result<bool> {
+        if self.has_tcp_listener()? {
+            return Ok(true);
+        }
+        self.udp_start_time = self.has_udp_socket().unwrap_or(false).then(Instant::now);
+        Ok(self.udp_start_time.is_some())
+    }
+
+    /// Returns whether a TCP client should wait, because the server may still start to listen.
+    pub fn is_tcp_starting(&mut self) -> bool {
+        if let Some(time) = self.udp_start_time
+            && (time.elapsed() > TCP_START_TIMEOUT || self.has_tcp_listener().unwrap_or(true))
+        {
+            self.udp_start_time = None;
+        }
+        self.udp_start_time.is_some()
+    }
+
+    /// Fails if another process has the server's UDP port.
+    pub fn has_udp_socket(&mut self) -> Result<bool> {
+        match &mut self.network {
+            ServerNetwork::Namespace { table, .. } => table.has_udp_socket(self.address.port()),
+            ServerNetwork::Host { udp_check, .. } => udp_check.refresh(),
+        }
+    }
+
+    /// Returns a non-blocking socket for one flow to a server on the host's network.
+    pub fn connect_udp_socket(&mut self, client: Client) -> io::Result<Socket> {
+        let ServerNetwork::Host { udp_check, host_address, .. } = &mut self.network else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        let (socket, destination) =
+            open_host_socket(self.address, Type::DGRAM, client, udp_check, host_address)?;
+        socket.connect(&SocketAddr::new(destination, self.address.port()).into()).map(|()| socket)
+    }
+
+    fn has_tcp_listener(&mut self) -> Result<bool> {
         match &mut self.network {
             ServerNetwork::Namespace { table, .. } => {
                 Ok(!table.list_listeners(self.address.port())?.is_empty())
@@ -92,15 +144,8 @@ impl Connector {
                         .ok_or(io::ErrorKind::ConnectionRefused)?;
                 (open_namespace_socket(sockets, source)?, destination)
             }
-            ServerNetwork::Host { check, host_address } => {
-                let socket = Socket::new(Domain::for_address(self.address), Type::STREAM, None)?;
-                socket.set_nonblocking(true)?;
-                let source = match client {
-                    Client::Local(_) => None,
-                    Client::Remote(_) => Some(host_address.find_ip()?),
-                };
-                source.map_or(Ok(()), |source| bind_source(&socket, source))?;
-                (socket, source.filter(|_| check.has_wildcard()).unwrap_or(self.address.ip()))
+            ServerNetwork::Host { check, host_address, .. } => {
+                open_host_socket(self.address, Type::STREAM, client, check, host_address)?
             }
         };
         match socket.connect(&SocketAddr::new(destination, self.address.port()).into()) {
@@ -108,6 +153,23 @@ impl Connector {
             _ => Ok(socket),
         }
     }
+}
+
+/// Returns a non-blocking socket for `client`, and the IP at which it reaches the server at `address`.
+fn open_host_socket(
+    address: SocketAddr,
+    kind: Type,
+    client: Client,
+    check: &ListenerCheck,
+    host_address: &mut HostAddress,
+) -> io::Result<(Socket, IpAddr)> {
+    let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
+    let source = match client {
+        Client::Local(_) => None,
+        Client::Remote(_) => Some(host_address.find_ip()?),
+    };
+    source.map_or(Ok(()), |source| bind_source(&socket, source))?;
+    Ok((socket, source.filter(|_| check.has_wildcard()).unwrap_or(address.ip())))
 }
 
 /// Returns a non-blocking socket in the child's namespace that has the address `source`.

@@ -15,11 +15,15 @@ use procfs::{
     process::{FDTarget, Process, all_processes},
 };
 
-use crate::network::socket_table::SocketTable;
+use crate::network::socket_table::{SocketEntry, SocketTable};
 
 type Inode = u64;
 
+/// Lists the sockets of one protocol that take new clients at a port.
+pub(super) type ListSockets = fn(&SocketTable, u16) -> Result<Vec<SocketEntry>>;
+
 pub(super) struct ListenerCheck {
+    list_sockets: ListSockets,
     address: SocketAddr,
     child_pid: i32,
     /// The sockets that listened at the last check. The child or its descendants own them all.
@@ -28,8 +32,8 @@ pub(super) struct ListenerCheck {
 }
 
 impl ListenerCheck {
-    pub fn new(address: SocketAddr, child_pid: i32) -> Self {
-        Self { address, child_pid, inodes: HashSet::new(), has_wildcard: false }
+    pub fn new(address: SocketAddr, child_pid: i32, list_sockets: ListSockets) -> Self {
+        Self { list_sockets, address, child_pid, inodes: HashSet::new(), has_wildcard: false }
     }
 
     /// Returns whether the server also listens on the host's other addresses of that family.
@@ -62,7 +66,7 @@ impl ListenerCheck {
 
     /// Returns the sockets that may accept one of the sidecar's connections.
     fn list_listeners(&mut self) -> Result<HashSet<Inode>> {
-        let mut listeners = SocketTable::open(None)?.list_listeners(self.address.port())?;
+        let mut listeners = (self.list_sockets)(&SocketTable::open(None)?, self.address.port())?;
         let ip = self.address.ip();
         self.has_wildcard = (listeners.iter())
             .any(|it| it.accepts_ip(ip) && it.address.ip().to_canonical().is_unspecified());
@@ -115,10 +119,16 @@ mod tests {
     fn only_a_continuous_listener_of_the_child_passes() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let error = ListenerCheck::new(address, i32::MAX).refresh().unwrap_err();
+        let error = ListenerCheck::new(address, i32::MAX, SocketTable::list_listeners)
+            .refresh()
+            .unwrap_err();
         assert!(error.to_string().contains("outside the service"), "{error:#}");
 
-        let mut check = ListenerCheck::new(address, std::process::id().cast_signed());
+        let mut check = ListenerCheck::new(
+            address,
+            std::process::id().cast_signed(),
+            SocketTable::list_listeners,
+        );
         assert!(check.refresh().unwrap());
         check.verify_unchanged().unwrap();
 

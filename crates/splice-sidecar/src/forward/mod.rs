@@ -1,4 +1,4 @@
-//! Relays each stream to a TCP server that the sidecar's child runs.
+//! Relays each stream and UDP flow to a server that the sidecar's child runs.
 
 mod addresses;
 mod arguments;
@@ -11,13 +11,16 @@ mod proxy_header;
 mod relay;
 mod relays;
 mod server;
+mod udp;
 mod websocket;
 
 use std::{io, net::SocketAddr, os::fd::AsFd, task::Poll, time::Duration};
 
 use anyhow::{Context as _, Result};
 use splice_api::Scheme;
-use splice_sdk::{Activation, CloseReason, Context, Options, Service, StopReason, StreamId};
+use splice_sdk::{
+    Activation, CloseReason, ConnectionId, Context, Options, Service, StopReason, StreamId,
+};
 
 pub(crate) use self::{
     addresses::{Client, is_reserved_address, select_addresses},
@@ -30,6 +33,7 @@ use self::{
     relay::Relay,
     relays::{RelayTable, reset_stream},
     server::Server,
+    udp::{FIRST_UDP_KEY, RelayState, UdpRelay},
 };
 use crate::{
     child::{ChildArguments, EXIT_KEY, NamespaceSource},
@@ -39,12 +43,16 @@ use crate::{
 /// This fraction of the descriptors stays free for links, listeners, unused sockets and control.
 const DESCRIPTOR_RESERVE_DIVISOR: usize = 16;
 const MIN_RESERVED_DESCRIPTOR_COUNT: usize = 96;
+const LISTENER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The order of the fields is the order in which they must be dropped.
 pub(crate) struct Forwarder {
     source: Option<splice_sdk::Result<MoveSource>>,
     target: Option<MoveTarget>,
     relays: RelayTable,
+    udp: Option<UdpRelay>,
+    /// The source's flows, from the snapshot until the server is restored.
+    restored_flows: Option<RelayState>,
     /// `None` on a move's target or a standby, until it has restored or started one.
     server: Option<Server>,
     monitor: Option<RefusalMonitor>,
@@ -83,6 +91,8 @@ impl Forwarder {
             source: None,
             target: None,
             relays: RelayTable::new(!is_first),
+            udp: None,
+            restored_flows: None,
             server: None,
             monitor: None,
             isolation: NamespaceSource::open().and_then(Isolation::create),
@@ -124,11 +134,17 @@ impl Forwarder {
         )?))
     }
 
-    fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<usize> {
-        if self.relays.count_relays() >= self.max_relay_count {
+    fn check_descriptor_limit(&self) -> io::Result<()> {
+        let flow_count = self.udp.as_ref().map_or(0, UdpRelay::count_descriptors);
+        if self.relays.count_relays() + flow_count >= self.max_relay_count {
             let message = format!("RLIMIT_NOFILE allows only {} connections", self.max_relay_count);
             return Err(io::Error::other(message));
         }
+        Ok(())
+    }
+
+    fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<usize> {
+        self.check_descriptor_limit()?;
         let info = context.stream_info(stream).ok_or(io::ErrorKind::NotConnected)?.client;
         let mut relay = if self.arguments.proxy_protocol {
             // A server takes the client's address from the header only if it trusts the sender.
@@ -148,7 +164,10 @@ impl Forwarder {
     /// Lets a relay connect, or do whatever else it can do now.
     fn advance_relay(&mut self, context: &mut Context, key: usize) {
         let Some((relay, server)) = self.relays.get(key).zip(self.server.as_mut()) else { return };
-        if relay.connection().state() == ConnectionState::Unconnected {
+        let is_unconnected = relay.connection().state() == ConnectionState::Unconnected;
+        if is_unconnected && context.is_active() && server.connector.is_tcp_starting() {
+            context.set_timer(key as u64, LISTENER_POLL_INTERVAL);
+        } else if is_unconnected {
             self.relays.update_relay(context, key, |relay, context, _| {
                 let socket = server.connector.connect(relay.client())?;
                 configure_socket(&socket)?;
@@ -199,6 +218,7 @@ impl Service for Forwarder {
 
     fn handle_activate(&mut self, context: &mut Context, _: Activation) {
         self.activate_server(context).unwrap_or_else(|error| context.fail(format!("{error:#}")));
+        self.resume_flows(context);
         if let Some(Server { child, .. }) = &self.server {
             publish_save_timeout(child.get_save_timeout());
         }
@@ -213,6 +233,7 @@ impl Service for Forwarder {
         } else {
             publish_save_timeout(Duration::ZERO);
         }
+        self.udp = None;
         // The sidecar may stay for its redirects, and the next holder needs the exposed ports.
         self.isolation = Err(anyhow::anyhow!("the instance has stopped"));
     }
@@ -251,14 +272,33 @@ impl Service for Forwarder {
         relay.is_some_and(|relay| relay.start_drain(context))
     }
 
+    fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {
+        if let Err(error) = self.open_flow(context, connection) {
+            tracing::info!(%connection, "closing the UDP flow: {error:#}");
+            context.close_connection(connection, 0);
+        }
+    }
+
+    fn handle_datagram(&mut self, context: &mut Context, connection: ConnectionId, data: &[u8]) {
+        self.relay_datagram(context, connection, data);
+    }
+
+    fn handle_connection_close(&mut self, context: &mut Context, id: ConnectionId, _: CloseReason) {
+        self.udp.iter_mut().for_each(|udp| udp.close_flow(context, id));
+    }
+
     fn handle_timer(&mut self, context: &mut Context, key: u64) {
-        self.advance_relay(context, key as usize);
+        match key as u32 {
+            key @ FIRST_UDP_KEY.. => self.advance_flows(context, key),
+            _ => self.advance_relay(context, key as usize),
+        }
     }
 
     fn handle_io(&mut self, context: &mut Context, key: u32) {
         let result = match (key, &mut self.server) {
             (EXIT_KEY, Some(server)) => server.child.ensure_running().map_err(Into::into),
             (WAKE_KEY, _) => self.handle_wakeup(context),
+            (FIRST_UDP_KEY.., _) => return self.advance_flows(context, key),
             _ => return self.advance_relay(context, key as usize),
         };
         result.unwrap_or_else(|error| context.fail(error));
@@ -284,11 +324,15 @@ impl Service for Forwarder {
     }
 
     fn poll_freeze(&mut self, context: &mut Context) -> Poll<splice_sdk::Result> {
-        self.poll_source(context, MoveSource::poll_freeze)
+        self.get_namespace_flows().into_iter().for_each(|flows| flows.suspend_input());
+        std::task::ready!(self.poll_source(context, MoveSource::poll_freeze))?;
+        self.get_namespace_flows().into_iter().for_each(|flows| flows.finish_replies(context));
+        Poll::Ready(Ok(()))
     }
 
     fn snapshot(&mut self) -> splice_sdk::Result<Vec<u8>> {
-        Ok(self.relays.encode_relays()?)
+        let flows = postcard::to_vec(&self.get_namespace_flows().map(|flows| flows.state()))?;
+        Ok([flows, self.relays.encode_relays()?].concat())
     }
 
     fn handle_abort(&mut self, context: &mut Context) {
@@ -298,6 +342,7 @@ impl Service for Forwarder {
         if !self.is_starting {
             self.resume_relays(context);
         }
+        self.resume_flows(context);
     }
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> splice_sdk::Result {
@@ -306,12 +351,17 @@ impl Service for Forwarder {
 
     fn restore(&mut self, snapshot: &[u8]) -> splice_sdk::Result {
         let target = self.target.as_mut().ok_or_else(MoveTarget::refuse_declared_state)?;
-        target.restore_snapshot(snapshot);
+        let relays;
+        (self.restored_flows, relays) = postcard::take_from_bytes(snapshot)?;
+        target.restore_snapshot(relays);
         Ok(())
     }
 
     fn poll_restore(&mut self, context: &mut Context) -> Poll<splice_sdk::Result> {
-        self.poll_target(context)
+        std::task::ready!(self.poll_target(context))?;
+        let state = self.restored_flows.take();
+        let result = state.map_or(Ok(()), |state| self.start_udp_relay(context, state));
+        Poll::Ready(result.map_err(|error| format!("{error:#}").into()))
     }
 }
 

@@ -8,6 +8,7 @@ pub(crate) mod socket_table;
 
 mod direct;
 mod exposed;
+mod injector;
 mod outbound_tcp;
 mod outbound_udp;
 
@@ -29,7 +30,10 @@ use splice_namespace::{
 };
 use tokio::{sync::mpsc, task::LocalSet};
 
-pub(crate) use self::direct::{DirectConnections, Peer};
+pub(crate) use self::{
+    direct::{DirectConnections, Peer},
+    injector::Injector,
+};
 use self::{outbound_tcp::TcpOutbound, outbound_udp::UdpOutbound};
 use crate::forward::is_reserved_address;
 
@@ -51,11 +55,11 @@ struct Network {
     direct: DirectConnections,
 }
 
-/// The addresses of a packet that the child has sent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-struct Flow {
-    source: SocketAddr,
-    destination: SocketAddr,
+/// The addresses of a packet in the child's namespace.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Flow {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
 }
 
 impl HostRelay {
@@ -134,7 +138,7 @@ async fn relay_packets(
 }
 
 /// Also returns the payload of a datagram. Any other packet is a SYN.
-fn parse_packet(packet: &[u8]) -> Option<(Flow, Option<&[u8]>)> {
+pub(crate) fn parse_packet(packet: &[u8]) -> Option<(Flow, Option<&[u8]>)> {
     let packet = SlicedPacket::from_ip(packet).ok()?;
     let (source, destination): (IpAddr, IpAddr) = match packet.net? {
         NetSlice::Ipv4(ip) => (ip.header().source().into(), ip.header().destination().into()),

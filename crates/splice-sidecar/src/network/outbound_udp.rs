@@ -1,7 +1,6 @@
 //! The datagrams that the child sends, name resolution included.
 //!
-//! Each socket of the child gets one socket on the host, which any peer may answer. Answers enter
-//! the namespace through a raw socket, so their source needs no port there.
+//! Each socket of the child gets one socket on the host, which any peer may answer.
 
 use std::{
     cell::{Cell, RefCell},
@@ -15,8 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use etherparse::PacketBuilder;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::SockRef;
 use splice_io::socket::set_integer_option;
 use splice_namespace::network::Verdict;
 use tokio::{
@@ -27,7 +25,7 @@ use tokio::{
 };
 
 use super::{
-    Flow, Network, convert_error,
+    Flow, Injector, Network, convert_error,
     direct::{Peer, Registration},
     get_chosen_ip,
     socket_table::SocketTable,
@@ -44,14 +42,12 @@ const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A further socket replaces the least recently used one.
 const MAX_MAPPING_COUNT: usize = 1024;
 const MAX_DATAGRAM_BYTES: usize = 0xffff;
-const HOP_LIMIT: u8 = 64;
 
 pub(super) struct UdpOutbound {
     network: Arc<Network>,
     /// Keyed by the address of the child's socket.
     mappings: RefCell<HashMap<SocketAddr, (Rc<Mapping>, AbortHandle)>>,
-    /// Keyed by whether they are IPv6.
-    raw_sockets: RefCell<HashMap<bool, Socket>>,
+    injector: RefCell<Injector>,
     buffer: RefCell<Vec<u8>>,
 }
 
@@ -66,7 +62,8 @@ struct Mapping {
 impl UdpOutbound {
     pub fn new(network: Arc<Network>) -> Self {
         let buffer = vec![0; MAX_DATAGRAM_BYTES].into();
-        Self { network, mappings: RefCell::default(), raw_sockets: RefCell::default(), buffer }
+        let injector = Injector::new(&network.sockets).into();
+        Self { network, mappings: RefCell::default(), injector, buffer }
     }
 
     /// Sends `payload` from the host, and returns the verdict on the child's packet.
@@ -184,7 +181,7 @@ impl UdpOutbound {
         mapping.use_time.set(Instant::now());
         let source = SocketAddr::try_from(source.ok_or(io::ErrorKind::InvalidData)?)?;
         let flow = Flow { source, destination: mapping.child_address };
-        self.inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
+        self.injector.borrow_mut().inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
         Ok(source)
     }
 
@@ -196,47 +193,9 @@ impl UdpOutbound {
         {
             if let Some(destination) = destination.as_socket() {
                 let flow = Flow { source: mapping.child_address, destination };
-                self.inject_datagram(flow, &[], convert_error(error));
+                self.injector.borrow_mut().inject_datagram(flow, &[], convert_error(error));
             }
         }
-    }
-
-    /// A failure is the loss of one datagram.
-    fn inject_datagram(&self, flow: Flow, payload: &[u8], verdict: Verdict) {
-        let Flow { source, destination } = flow;
-        let builder = match (source.ip(), destination.ip()) {
-            _ if verdict == Verdict::Discard => return,
-            (IpAddr::V4(from), IpAddr::V4(to)) => {
-                PacketBuilder::ipv4(from.octets(), to.octets(), HOP_LIMIT)
-            }
-            (IpAddr::V6(from), IpAddr::V6(to)) => {
-                PacketBuilder::ipv6(from.octets(), to.octets(), HOP_LIMIT)
-            }
-            _ => return,
-        };
-        let mut packet = Vec::new();
-        let result = (builder.udp(source.port(), destination.port()).write(&mut packet, payload))
-            .map_err(io::Error::other)
-            .and_then(|()| self.send_raw_packet(destination.ip(), &packet, verdict));
-        if let Err(error) = result {
-            tracing::debug!(%error, %source, %destination, "cannot pass a datagram to the child");
-        }
-    }
-
-    fn send_raw_packet(&self, ip: IpAddr, packet: &[u8], verdict: Verdict) -> io::Result<()> {
-        let (address, mut raw_sockets) = (SocketAddr::new(ip, 0), self.raw_sockets.borrow_mut());
-        let socket = match raw_sockets.remove(&ip.is_ipv6()) {
-            Some(socket) => socket,
-            None => self.network.sockets.create_transparent_socket(
-                Domain::for_address(address),
-                Type::RAW,
-                Some(libc::IPPROTO_RAW.into()),
-                verdict,
-            )?,
-        };
-        let socket = raw_sockets.entry(ip.is_ipv6()).or_insert(socket);
-        socket.set_mark(verdict as u32)?;
-        socket.send_to(packet, &address.into()).map(drop)
     }
 }
 

@@ -30,6 +30,9 @@ pub(crate) struct SocketEntry {
     pub address: SocketAddr,
     pub is_v6_only: bool,
     pub inode: u64,
+    /// What the receive queue of a UDP socket takes, and its limit, with the kernel's overhead.
+    pub queued_bytes: u32,
+    pub buffer_bytes: u32,
 }
 
 impl SocketEntry {
@@ -66,7 +69,11 @@ impl SocketTable {
     }
 
     pub fn has_udp_socket(&self, port: u16) -> Result<bool> {
-        Ok(!self.list_sockets(IPPROTO_UDP, StateFlags::all(), port)?.is_empty())
+        Ok(!self.list_udp_sockets(port)?.is_empty())
+    }
+
+    pub fn list_udp_sockets(&self, port: u16) -> Result<Vec<SocketEntry>> {
+        self.list_sockets(IPPROTO_UDP, StateFlags::all(), port)
     }
 
     fn list_sockets(
@@ -78,7 +85,10 @@ impl SocketTable {
         let mut entries = Vec::new();
         for (family, socket_id) in self.families.clone() {
             let socket_id = SocketId { source_port: port, ..socket_id };
-            let extensions = ExtensionFlags::empty();
+            let extensions = match protocol {
+                IPPROTO_UDP => ExtensionFlags::SKMEMINFO,
+                _ => ExtensionFlags::empty(),
+            };
             let request =
                 InetRequest { family, protocol, extensions, states: states.clone(), socket_id };
             self.dump_sockets(request, &mut entries)?;
@@ -103,10 +113,17 @@ impl SocketTable {
                 match message.payload {
                     NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response)) => {
                         let id = &response.header.socket_id;
+                        let memory = response.nlas.iter().find_map(|nla| match nla {
+                            Nla::MemInfo(it) => Some((it.receive_queue, it.receive_queue_max)),
+                            _ => None,
+                        });
+                        let (queued_bytes, buffer_bytes) = memory.unwrap_or_default();
                         entries.push(SocketEntry {
                             address: (id.source_address, id.source_port).into(),
                             is_v6_only: response.nlas.contains(&Nla::SkV6Only(true)),
                             inode: response.header.inode.into(),
+                            queued_bytes,
+                            buffer_bytes,
                         });
                     }
                     NetlinkPayload::Done(_) => return Ok(()),
