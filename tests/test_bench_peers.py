@@ -39,6 +39,15 @@ def test_fleet_case_reports_the_cost_of_each_proxy(case_name: str, options: list
         assert 0 < case["link_packets_per_message"][proxy] < 3
 
 
+def test_udp_case_compares_with_nginx() -> None:
+    result = run_splice(*FLEET_OPTIONS, "--cases=fleet_game_affinity", "--udp")
+    (case,) = json.loads(result.stdout)["cases"]
+    if os.environ.get("CI"):
+        assert case["runs"].keys() == {"splice", "nginx"}
+    for [sample] in case["runs"].values():
+        assert sample["reference"]["messages_per_s"] > 300
+
+
 def test_fleet_case_reports_loopback_if_it_cannot_create_namespaces() -> None:
     command = [SPLICE_BINARY, *FLEET_OPTIONS, "--cases=fleet_echo_spread", "--proxies=splice"]
     environment = {**os.environ, "PATH": "/nonexistent"}

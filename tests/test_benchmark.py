@@ -153,3 +153,13 @@ def test_separate_roles_merge_into_one_report_despite_a_missing_file(tmp_path: P
     for cost in ["gateway_cpu_us", "instance_cpu_us", "link_packets"]:
         assert complete_report[f"{cost}_per_message"] > 0
         assert report[f"{cost}_per_message"] is None
+
+
+def test_udp_workload_loses_no_datagram_to_its_moves(tmp_path: Path) -> None:
+    fields = "{ udp = 1 }\nsession_mean_s = 3\nclose = { clean = 0.8, abort = 0.2 }"
+    (tmp_path / "udp.toml").write_text(ECHO_WORKLOAD.replace("{ tls = 1 }", fields))
+    result = run_splice("bench", "run", str(tmp_path / "udp.toml"), "--quick", "--json")
+    report = json.loads(result.stdout)
+    assert report["gates_passed"]
+    assert (report["datagram_loss"], report["resets"]) == (0, 0)
+    assert report["runs"][0]["traffic"]["measured_message_count"] > ECHO_MESSAGE_COUNT / 2

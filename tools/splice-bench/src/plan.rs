@@ -137,7 +137,7 @@ impl ServicePlan {
     pub fn list_listen_urls(&self) -> Vec<String> {
         let format_url = |(&protocol, port): (&Protocol, &u16)| {
             let query = match protocol {
-                Protocol::Tcp | Protocol::Ws => String::new(),
+                Protocol::Tcp | Protocol::Ws | Protocol::Udp => String::new(),
                 Protocol::Tls | Protocol::Wss => format!("?server_name={}", self.server_name),
                 Protocol::Quic => format!("?server_name={}&alpn={QUIC_ALPN}", self.server_name),
             };
@@ -201,7 +201,7 @@ impl Plan {
             Protocol::Tls => 0,
             Protocol::Wss => 1,
             Protocol::Quic => 2,
-            Protocol::Tcp | Protocol::Ws => {
+            Protocol::Tcp | Protocol::Ws | Protocol::Udp => {
                 self.end_port += 1;
                 return (self.end_port - 1) as u16;
             }

@@ -54,6 +54,9 @@ pub struct PeersArguments {
     /// Clients use QUIC, and the peer is a relay on the quinn library.
     #[arg(long, conflicts_with = "plaintext_clients")]
     quic: bool,
+    /// Clients use plain UDP, and the peer is nginx's UDP proxy, whose backend leg is not encrypted.
+    #[arg(long, conflicts_with_all = ["plaintext_clients", "quic"])]
+    udp: bool,
     /// Offer this many messages/s/core instead of searching for the limit, to profile a proxy.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -79,15 +82,24 @@ pub fn run_peers(mut arguments: PeersArguments) -> Result<()> {
     if let Some(config_file) = &arguments.relay {
         return run_relay(config_file);
     }
+    let is_possible = |case: &Case| {
+        !(arguments.udp && matches!(case, Case::NewConnections | Case::BulkThroughput))
+    };
+    ensure!(
+        arguments.cases.iter().all(is_possible),
+        "--udp has no new_connections or bulk_throughput"
+    );
     if arguments.cases.is_empty() {
-        arguments.cases = Case::value_variants().into();
+        arguments.cases = Case::value_variants().iter().copied().filter(is_possible).collect();
     }
-    let has_protocol = |subject: &Subject| {
-        *subject == Subject::Splice || (*subject == Subject::Quinn) == arguments.quic
+    let has_protocol = |subject: &Subject| match subject {
+        Subject::Splice => true,
+        _ if arguments.udp => *subject == Subject::Nginx,
+        _ => (*subject == Subject::Quinn) == arguments.quic,
     };
     ensure!(
         arguments.proxies.iter().all(has_protocol),
-        "quinn needs --quic, and no other peer supports it"
+        "quinn needs --quic, and no other peer supports it; only nginx supports --udp"
     );
     let has_default_proxies = arguments.proxies.is_empty();
     if has_default_proxies {
@@ -152,6 +164,7 @@ impl PeersArguments {
     fn get_protocol(&self) -> Protocol {
         match self {
             Self { quic: true, .. } => Protocol::Quic,
+            Self { udp: true, .. } => Protocol::Udp,
             Self { plaintext_clients: true, .. } => Protocol::Tcp,
             _ => Protocol::Tls,
         }

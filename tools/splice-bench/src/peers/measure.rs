@@ -75,6 +75,8 @@ impl Measurement {
         thread::sleep(SETTLE_TIME / 4);
         let initial_bytes = self.usage.read_memory_bytes()?;
         let connection_count = self.verify_clients()?;
+        // A gateway limits the replies of a UDP flow until it has sent a datagram after one.
+        self.verify_clients()?;
         let sample = match case {
             Case::RoomBroadcast => self.measure_capacity(case, Load::Broadcast)?,
             Case::GameTicks => self.measure_capacity(case, Load::Ticks)?,

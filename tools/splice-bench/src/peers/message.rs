@@ -148,6 +148,12 @@ pub fn check_sequence(header: &Header, next: &mut u32) -> Result<()> {
     Ok(())
 }
 
+/// Like [`check_sequence`], for messages that may be lost. Returns whether any were.
+pub fn skip_to_sequence(header: &Header, next: &mut u32) -> Result<bool> {
+    ensure!(header.sequence >= *next, "{header:?} is repeated or reordered");
+    Ok(std::mem::replace(next, header.sequence + 1) != header.sequence)
+}
+
 /// Returns the sequence number `next`, and advances it.
 pub fn take_sequence(next: &mut u32) -> u32 {
     std::mem::replace(next, next.wrapping_add(1))

@@ -42,6 +42,8 @@ pub struct PeerSettings<'a> {
     pub directory: &'a Path,
     pub has_client_tls: bool,
     pub has_backend_tls: bool,
+    /// Only nginx relays plain UDP.
+    pub is_udp: bool,
 }
 
 /// A process of a testbed. Dropping it kills its process group.

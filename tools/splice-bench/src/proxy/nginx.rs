@@ -20,8 +20,13 @@ pub(super) fn generate_config(settings: &PeerSettings) -> String {
     let client_tls = if settings.has_client_tls { "ssl" } else { "" };
     let backend_tls = if settings.has_backend_tls { "on" } else { "off" };
     let format_server = |(public, backend): &(SocketAddr, SocketAddr)| {
+        // The TCP listener shows when nginx has started.
+        let udp = match settings.is_udp {
+            true => format!("listen {public} udp reuseport rcvbuf=4m sndbuf=4m; "),
+            false => String::new(),
+        };
         format!(
-            "  server {{ listen {public} {client_tls} reuseport backlog=4096; proxy_pass {backend}; }}\n"
+            "  server {{ listen {public} {client_tls} reuseport backlog=4096; {udp}proxy_pass {backend}; }}\n"
         )
     };
     let servers: String = settings.routes.iter().map(format_server).collect();

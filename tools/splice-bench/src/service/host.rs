@@ -1,6 +1,6 @@
 //! The operations that the test service needs from its environment.
 
-use splice_sdk::{ConnectionId, Context, Direction, StreamId};
+use splice_sdk::{ConnectionId, Context, Direction, Protocol, StreamId};
 
 /// The SDK, or the plain sockets of a baseline. The defaults suit a host without QUIC, without
 /// state transfer and without faults.
@@ -16,6 +16,10 @@ pub trait Host {
     /// Returns the connection and direction of a QUIC stream.
     fn get_quic_stream(&self, _stream: StreamId) -> Option<(ConnectionId, Direction)> {
         None
+    }
+
+    fn is_udp_flow(&self, _connection: ConnectionId) -> bool {
+        false
     }
 
     fn send_own_stream(&mut self, _connection: ConnectionId, _data: &[u8]) {}
@@ -45,6 +49,10 @@ impl Host for Context {
     fn get_quic_stream(&self, stream: StreamId) -> Option<(ConnectionId, Direction)> {
         let info = self.stream_info(stream)?;
         Some((info.connection?, info.direction))
+    }
+
+    fn is_udp_flow(&self, connection: ConnectionId) -> bool {
+        self.connection_info(connection).is_some_and(|info| info.protocol == Protocol::Udp)
     }
 
     fn send_own_stream(&mut self, connection: ConnectionId, data: &[u8]) {

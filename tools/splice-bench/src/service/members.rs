@@ -12,6 +12,7 @@ use super::Host;
 use crate::{
     session::{Output, Session},
     time::{Micros, NEVER},
+    transport::Tag,
 };
 
 /// Stands for a long-lived stream whose hello has not arrived. The SDK's identifiers start at 1.
@@ -43,8 +44,15 @@ impl Handles {
         HostOutput { handles: self, host }
     }
 
+    /// Returns whether the client uses UDP, and if so sends it `data` with `tag`.
+    fn send_to_flow(&self, host: &mut dyn Host, tag: Tag, data: &[u8]) -> bool {
+        let flow = self.connection.filter(|connection| connection.0 == self.streams[0].0);
+        flow.inspect(|&flow| host.send_datagram(flow, &tag.encode_datagram(data))).is_some()
+    }
+
     /// Aborts the client's connection.
     pub fn reset_connection(&self, host: &mut dyn Host) {
+        self.send_to_flow(host, Tag::Close, &[]);
         match self.connection {
             Some(connection) => host.close_connection(connection, 1),
             None => host.reset_stream(self.streams[0]),
@@ -176,11 +184,15 @@ struct HostOutput<'a> {
 
 impl Output for HostOutput<'_> {
     fn write_stream(&mut self, stream_index: usize, data: &[u8]) {
-        self.host.send_data(self.handles.streams[stream_index], data);
+        if !self.handles.send_to_flow(self.host, Tag::StreamData, data) {
+            self.host.send_data(self.handles.streams[stream_index], data);
+        }
     }
 
     fn finish_stream(&mut self, stream_index: usize) {
-        self.host.finish_stream(self.handles.streams[stream_index]);
+        if !self.handles.send_to_flow(self.host, Tag::StreamEnd, &[]) {
+            self.host.finish_stream(self.handles.streams[stream_index]);
+        }
     }
 
     fn send_own_stream(&mut self, data: &[u8]) {
@@ -190,7 +202,9 @@ impl Output for HostOutput<'_> {
     }
 
     fn send_datagram(&mut self, data: &[u8]) {
-        if let Some(connection) = self.handles.connection {
+        if let Some(connection) = self.handles.connection
+            && !self.handles.send_to_flow(self.host, Tag::Datagram, data)
+        {
             self.host.send_datagram(connection, data);
         }
     }

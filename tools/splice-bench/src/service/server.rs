@@ -1,6 +1,7 @@
 //! Routes the host's events to sessions and rooms.
 
 mod checkpoint;
+mod flows;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -116,6 +117,19 @@ impl Server {
     }
 
     pub fn handle_datagram(&mut self, host: &mut dyn Host, connection: ConnectionId, data: &[u8]) {
+        if host.is_udp_flow(connection) {
+            self.handle_flow_input(host, connection, data);
+        } else {
+            self.handle_message_datagram(host, connection, data);
+        }
+    }
+
+    fn handle_message_datagram(
+        &mut self,
+        host: &mut dyn Host,
+        connection: ConnectionId,
+        data: &[u8],
+    ) {
         let Some(key) = self.members.find_connection(connection) else { return };
         let session = &mut self.members[key].session;
         let result = session.handle_datagram(data, &self.script, &mut self.environment);
@@ -145,12 +159,17 @@ impl Server {
         }
     }
 
-    fn handle_hello(&mut self, host: &mut dyn Host, stream: StreamId, bytes: &[u8; HELLO_BYTES]) {
+    fn handle_hello(
+        &mut self,
+        host: &mut dyn Host,
+        stream: StreamId,
+        connection: Option<ConnectionId>,
+        bytes: &[u8; HELLO_BYTES],
+    ) {
         let hello = match Hello::decode(bytes, self.script.seed, self.index) {
             Ok(hello) => hello,
             Err(violation) => return self.reject_stream(host, stream, violation),
         };
-        let connection = host.get_quic_stream(stream).map(|(connection, _)| connection);
         let known_key = connection.and_then(|it| self.members.find_connection(it));
         let key = known_key.unwrap_or_else(|| {
             let session = Session::new(Side::Service, hello.client, &self.script);
@@ -361,7 +380,8 @@ impl StreamHandler for Server {
                 if let Some((&hello, remainder)) = prefix.split_first_chunk() {
                     let remainder = remainder.to_vec();
                     self.transient_streams.remove(&stream);
-                    self.handle_hello(host, stream, &hello);
+                    let connection = host.get_quic_stream(stream).map(|(connection, _)| connection);
+                    self.handle_hello(host, stream, connection, &hello);
                     self.handle_data(host, stream, &remainder);
                 }
             }

@@ -53,7 +53,7 @@ pub trait Output {
     fn finish_stream(&mut self, stream_index: usize);
     /// Sends `data` on a new one-way stream. Called only for QUIC.
     fn send_own_stream(&mut self, data: &[u8]);
-    /// Called only for QUIC.
+    /// Called only for QUIC and UDP.
     fn send_datagram(&mut self, data: &[u8]);
 }
 

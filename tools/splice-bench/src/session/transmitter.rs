@@ -131,7 +131,10 @@ impl Session {
         output: &mut dyn Output,
     ) {
         self.start_flows(script, environment.now);
-        let len = self.transmitter.random.draw_value(script.profile.join_bytes);
+        let mut len = self.transmitter.random.draw_value(script.profile.join_bytes);
+        if self.client.label.protocol == Protocol::Udp {
+            len = len.min(MAX_DATAGRAM_BYTES.into());
+        }
         let header = self.create_header(Kind::Welcome, environment.now).with_len(len);
         self.write_message(header, 0, 0, environment, output);
     }
@@ -178,7 +181,7 @@ impl Session {
         }
     }
 
-    /// Sends one message. Other protocols than QUIC use their one stream for every channel.
+    /// Sends one message. UDP uses datagrams for every channel, and TCP its one stream.
     pub fn send_message(
         &mut self,
         header: Header,
@@ -200,7 +203,12 @@ impl Session {
                 let count = header.len.div_ceil(MAX_DATAGRAM_BYTES);
                 for _ in 0..count {
                     let part = Header { len: header.len / count, ..header };
-                    self.encode_standalone(part, channel, script, &mut environment.scratch);
+                    self.encode_standalone(
+                        part,
+                        Channel::Datagram,
+                        script,
+                        &mut environment.scratch,
+                    );
                     output.send_datagram(&environment.scratch);
                 }
             }
@@ -224,6 +232,7 @@ impl Session {
 
     fn resolve_channel(&self, channel: Channel) -> Channel {
         match channel {
+            _ if self.client.label.protocol == Protocol::Udp => Channel::Datagram,
             _ if self.client.label.protocol != Protocol::Quic => Channel::Stream(0),
             Channel::Stream(index) => Channel::Stream(index % self.get_stream_count()),
             channel => channel,

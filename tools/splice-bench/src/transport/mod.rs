@@ -1,4 +1,4 @@
-//! The client side of TCP, TLS, WebSocket and QUIC.
+//! The client side of TCP, TLS, WebSocket, QUIC and UDP.
 //!
 //! The generator takes each [`Arrival`] from its [`Network`] and passes it to the connection's
 //! [`AnyTransport`]. The client calls [`Transport::receive`], writes its output, calls
@@ -10,6 +10,7 @@ mod path;
 mod quic;
 mod tcp;
 pub mod tls;
+mod udp;
 pub mod websocket;
 
 use std::net::SocketAddr;
@@ -19,6 +20,8 @@ pub use path::NetworkPath;
 use quic::QuicTransport;
 use splice_io::prefetch::prefetch_unless_repeated;
 use tcp::TcpTransport;
+use udp::UdpTransport;
+pub use udp::{MAX_UDP_BYTES, Tag};
 
 use crate::{
     random::Random,
@@ -63,6 +66,7 @@ impl<'a> ConnectOptions<'a> {
 pub enum AnyTransport {
     Tcp(TcpTransport),
     Quic(Box<QuicTransport>),
+    Udp(UdpTransport),
 }
 
 /// A client's socket or QUIC connection.
@@ -151,6 +155,8 @@ impl AnyTransport {
     ) -> anyhow::Result<Self> {
         if options.protocol == Protocol::Quic {
             QuicTransport::connect(options, key, network, random).map(Box::new).map(Self::Quic)
+        } else if options.protocol == Protocol::Udp {
+            UdpTransport::connect(options, key, network, random).map(Self::Udp)
         } else {
             TcpTransport::connect(options, key, network, random).map(Self::Tcp)
         }
@@ -160,6 +166,7 @@ impl AnyTransport {
     pub fn update<T>(&mut self, function: impl FnOnce(&mut dyn Transport) -> T) -> T {
         match self {
             Self::Tcp(transport) => function(transport),
+            Self::Udp(transport) => function(transport),
             Self::Quic(transport) => {
                 prefetch_unless_repeated(&**transport);
                 function(&mut **transport)
@@ -171,6 +178,7 @@ impl AnyTransport {
     pub fn get_mut(&mut self) -> &mut dyn Transport {
         match self {
             Self::Tcp(transport) => transport,
+            Self::Udp(transport) => transport,
             Self::Quic(transport) => &mut **transport,
         }
     }
@@ -179,6 +187,11 @@ impl AnyTransport {
     pub fn close(self, closure: &Closure, network: &mut Network) -> Option<splice_io::Stream> {
         match self {
             Self::Tcp(transport) => transport.close(closure, network),
+            // Otherwise the next client with this port would get the flow's replies.
+            Self::Udp(transport) => {
+                transport.send_tagged(Tag::Close, &[]);
+                None
+            }
             Self::Quic(mut transport) => {
                 transport.close(closure, network);
                 None

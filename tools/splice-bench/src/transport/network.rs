@@ -37,8 +37,8 @@ pub struct Network {
     pub(super) poll: Poll,
     pub(super) tls_config: Arc<rustls::ClientConfig>,
     pub(super) udp: UdpEndpoint,
-    /// Each TCP connection binds one of them, unless there is none.
-    pub(super) source_ips: Vec<IpAddr>,
+    /// Each TCP connection or UDP flow binds one of them, unless there is none.
+    source_ips: Vec<IpAddr>,
     events: Events,
 }
 
@@ -89,6 +89,11 @@ impl Network {
         self.udp.endpoint = ClientEndpoint::bind(select_ip, self.poll.registry(), UDP_TOKENS)?;
         self.source_ips = ips;
         Ok(())
+    }
+
+    pub(super) fn draw_source_ip(&self, random: &mut Random) -> Option<IpAddr> {
+        let ips = &self.source_ips;
+        (!ips.is_empty()).then(|| ips[random.draw_below(ips.len() as u64) as usize])
     }
 
     /// Keeps the tickets of `name_count` server names. Call it before the first connection.

@@ -67,9 +67,7 @@ impl TcpTransport {
         random: &mut Random,
     ) -> anyhow::Result<Self> {
         let protocol = options.protocol;
-        let ips = &network.source_ips;
-        let source_ip =
-            (!ips.is_empty()).then(|| ips[random.draw_below(ips.len() as u64) as usize]);
+        let source_ip = network.draw_source_ip(random);
         let socket = mio::net::TcpStream::from_std(open_socket(&options, source_ip)?.into());
         let mut stream = if protocol.is_encrypted() {
             let server_name = ServerName::try_from(options.server_name.to_owned())?;
@@ -263,7 +261,7 @@ impl Output for TcpTransport {
     }
 
     fn send_datagram(&mut self, _data: &[u8]) {
-        unreachable!("sessions use datagrams only on QUIC")
+        unreachable!("sessions use datagrams only on QUIC and UDP")
     }
 }
 

@@ -79,6 +79,7 @@ pub enum Protocol {
     Ws,
     Wss,
     Quic,
+    Udp,
 }
 
 impl Protocol {
@@ -102,6 +103,7 @@ impl Protocol {
             Self::Ws => splice_sdk::Protocol::Ws,
             Self::Wss => splice_sdk::Protocol::Wss,
             Self::Quic => splice_sdk::Protocol::Quic,
+            Self::Udp => splice_sdk::Protocol::Udp,
         }
     }
 }

@@ -33,6 +33,12 @@ fn validate_profile(profile: &Profile) -> Result<()> {
     if !profile.close.is_empty() {
         check_mix("close", &profile.close)?;
     }
+    ensure!(
+        profile.protocols.get(&Protocol::Udp).is_none_or(|&share| share == 0.0)
+            || [profile.slow.share, profile.stuck.share, profile.path.share] == [0.0; 3],
+        "udp clients have no flow control and no modelled path, so slow.share, stuck.share and \
+         path.share must be 0"
+    );
     check_range("quic_streams", profile.quic_streams.into(), 1.0, 1_000.0)?;
     check_range("rate_sigma", profile.rate_sigma, 0.0, 10.0)?;
     check_shares(&[
@@ -118,11 +124,13 @@ fn validate_group(group: &Group, size: &Size, workload: &Workload) -> Result<()>
     check_range("replicas", group.replicas.into(), 0.0, 1.0)?;
     if group.runtime == ServiceRuntime::Forward {
         ensure!(group.replicas == 0, "replicas is 1, but the runtime \"forward\" has no replica");
-        let quic_share = workload.profiles[profile].protocols.get(&Protocol::Quic);
-        ensure!(
-            quic_share.is_none_or(|&share| share == 0.0),
-            "profile {profile:?} uses quic, which the runtime \"forward\" does not serve"
-        );
+        for protocol in [Protocol::Quic, Protocol::Udp] {
+            ensure!(
+                workload.profiles[profile].protocols.get(&protocol).is_none_or(|&it| it == 0.0),
+                "profile {profile:?} uses {}, which the runtime \"forward\" does not serve",
+                protocol.as_str()
+            );
+        }
     }
     check_range("zipf", group.zipf, 0.0, 100.0)
 }

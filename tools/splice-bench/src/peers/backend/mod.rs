@@ -1,5 +1,6 @@
 //! The backend's logic, and its two drivers.
 
+mod datagrams;
 mod service;
 mod sockets;
 
@@ -14,13 +15,14 @@ use splice_sdk::{CloseReason, StreamId};
 use crate::{
     peers::{
         message::{
-            Decoder, Header, Kind, check_sequence, decode_schedule, draw_message_len, take_sequence,
+            Decoder, Header, Kind, check_sequence, decode_schedule, draw_message_len,
+            skip_to_sequence, take_sequence,
         },
         room_schedule::RoomSchedule,
     },
     random::{Domain, Random},
     service::{Host, StreamHandler},
-    time::{Micros, NEVER, TimerQueue, read_clock},
+    time::{Micros, NEVER, SECOND, TimerQueue, read_clock},
 };
 
 /// Verifies and answers the messages of one service. A client's first message joins its room.
@@ -32,6 +34,8 @@ struct Responder {
     /// By room.
     timers: TimerQueue<u16>,
     buffer: Vec<u8>,
+    /// The clients use UDP, so an overload loses messages.
+    has_flows: bool,
     /// Why a message was wrong. The driver then stops, and so fails every client.
     failure: Option<anyhow::Error>,
 }
@@ -42,6 +46,8 @@ struct Member {
     /// The connection number and room of the first message.
     identity: Option<(u32, u16)>,
     next_sequence: u32,
+    /// Of the previous message.
+    due: Micros,
 }
 
 #[derive(Default)]
@@ -65,7 +71,8 @@ impl Responder {
         data: &[u8],
         host: &mut dyn Host,
     ) -> Result<()> {
-        let Member { decoder, identity, next_sequence } = self.members.entry(stream).or_default();
+        let Member { decoder, identity, next_sequence, due } =
+            self.members.entry(stream).or_default();
         let mut schedule = None;
         decoder.decode_messages(data, |header, message| {
             let room = self.rooms.entry(header.room).or_default();
@@ -78,7 +85,13 @@ impl Responder {
                 (header.connection, header.room) == expected,
                 "{header:?} arrived on connection {expected:?}"
             );
-            check_sequence(&header, next_sequence)?;
+            if !self.has_flows {
+                check_sequence(&header, next_sequence)?;
+            } else if skip_to_sequence(&header, next_sequence)? && *due >= self.schedule.start {
+                // The clients cannot see a lost input, so the next message fails the step.
+                room.input_lateness = SECOND;
+            }
+            *due = header.due;
             match header.kind {
                 Kind::Input if header.due < self.schedule.start => {}
                 Kind::Input => {

@@ -11,13 +11,13 @@ use anyhow::Result;
 use mio::{Events, Token, Waker};
 use rustls::ServerConfig;
 
-use super::Responder;
+use super::{Responder, datagrams::DatagramServer};
 use crate::{
     peers::cores::{Cores, run_on_cores},
     service::SocketServer,
 };
 
-const STOP_TOKEN: Token = Token(usize::MAX);
+pub(super) const STOP_TOKEN: Token = Token(usize::MAX);
 
 /// Running backends. Dropping it stops them.
 pub struct SocketBackends {
@@ -30,17 +30,32 @@ impl SocketBackends {
         service_count: usize,
         tls: Option<Arc<ServerConfig>>,
         ip: Ipv4Addr,
+        is_udp: bool,
         cores: &Cores,
     ) -> Result<Self> {
         let mut backends = Self { addresses: Vec::new(), threads: Vec::new() };
         let should_busy_poll = cores.can_busy_poll() && service_count <= cores.backends.len();
         for index in 0..service_count {
-            let server = SocketServer::bind((ip, 0).into(), tls.clone(), Responder::default())?;
-            backends.addresses.push(server.listener.local_addr()?);
-            let waker = Waker::new(server.poll.registry(), STOP_TOKEN)?;
+            let (address, waker, run_server): (_, _, Box<dyn FnOnce() -> _ + Send>) = if is_udp {
+                let server = DatagramServer::bind((ip, 0).into())?;
+                let waker = Waker::new(server.poll.registry(), STOP_TOKEN)?;
+                (
+                    server.socket.local_addr()?,
+                    waker,
+                    Box::new(move || server.run_loop(should_busy_poll)),
+                )
+            } else {
+                let server = SocketServer::bind((ip, 0).into(), tls.clone(), Responder::default())?;
+                let waker = Waker::new(server.poll.registry(), STOP_TOKEN)?;
+                (
+                    server.listener.local_addr()?,
+                    waker,
+                    Box::new(move || run_server(server, should_busy_poll)),
+                )
+            };
+            backends.addresses.push(address);
             let own_cores =
                 if should_busy_poll { &cores.backends[index..=index] } else { &cores.backends };
-            let run_server = move || run_server(server, should_busy_poll);
             backends
                 .threads
                 .push((waker, run_on_cores(own_cores, || Ok(thread::spawn(run_server)))?));

@@ -7,6 +7,7 @@ use super::{RunningProxy, Testbed};
 use crate::{
     peers::{backend::SocketBackends, case::Case, cores::run_on_cores, population::Population},
     proxy::{Certificates, Peer, PeerSettings, TestbedProcess},
+    workload::Protocol,
 };
 
 /// A peer and its backends. Dropping it stops them.
@@ -24,10 +25,18 @@ impl PeerProcess {
         // A backend requires a client certificate, as an instance does.
         let mut tls_config = certificates.build_server_config(true)?;
         tls_config.send_tls13_tickets = 1;
+        // No peer encrypts datagrams.
+        let is_udp = testbed.protocol == Protocol::Udp;
+        let has_backend_tls = has_backend_tls && !is_udp;
         let tls_config = has_backend_tls.then(|| tls_config.into());
         let Population { service_count, connection_count, .. } = testbed.population;
-        let backends =
-            SocketBackends::start(service_count, tls_config, network.get_backend_ip(), cores)?;
+        let backends = SocketBackends::start(
+            service_count,
+            tls_config,
+            network.get_backend_ip(),
+            is_udp,
+            cores,
+        )?;
         let addresses = network.list_public_addresses(service_count);
         let config = peer.generate_config(&PeerSettings {
             routes: std::iter::zip(addresses.clone(), backends.addresses.clone()).collect(),
@@ -37,6 +46,7 @@ impl PeerProcess {
             directory,
             has_client_tls: testbed.protocol.is_encrypted(),
             has_backend_tls,
+            is_udp,
         });
         let command = peer.prepare_command(&config, &directory.join("peer.conf"))?;
         let process = run_in_namespace(network.get_namespace(|path| &path.proxy), || {

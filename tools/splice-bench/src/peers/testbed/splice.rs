@@ -16,6 +16,7 @@ use crate::{
     binaries::Binaries,
     cluster::{ClusterArguments, build_spec, create_service, wait_for_start},
     peers::cores::run_on_cores,
+    workload::Protocol,
 };
 
 const SERVICES_PER_HOST: usize = 250;
@@ -44,6 +45,11 @@ impl SpliceCluster {
         let gateway = topology.nodes.iter_mut().find(|node| node.role == Role::Gateway);
         let gateway = gateway.context("the topology has no gateway")?;
         gateway.config.insert("worker_count".into(), (cores.proxy.len() as i64).into());
+        if testbed.protocol == Protocol::Udp {
+            // As nginx's `proxy_timeout`: some clients send nothing for a whole case.
+            let options = toml::toml! { idle_timeout_ms = 3_600_000 };
+            gateway.config.insert("udp".into(), options.into());
+        }
         let gateway_name = gateway.name.clone();
         topology.apply_settings(&overrides.settings)?;
         binaries.initialize_cluster(guard.directory(), &topology)?;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 
 use crate::{
     peers::{
-        message::{Decoder, Header, Kind, check_sequence, take_sequence},
+        message::{Decoder, Header, Kind, check_sequence, skip_to_sequence, take_sequence},
         population::Membership,
     },
     time::Micros,
@@ -18,6 +18,8 @@ pub(super) struct Client {
     /// The verified responses that are not counted yet.
     pub responses: Vec<Header>,
     number: u32,
+    /// It uses UDP. The totals show a lost message.
+    may_lose_messages: bool,
     next_request: u32,
     decoder: Decoder,
     /// The lowest sequence number that the next echo may have. The totals show a lost one.
@@ -26,13 +28,14 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub fn new(number: u32, membership: Membership, weight: f64) -> Self {
+    pub fn new(number: u32, membership: Membership, weight: f64, may_lose_messages: bool) -> Self {
         let (responses, next_request, decoder, min_echo, next_room_message) = Default::default();
         Self {
             membership,
             weight,
             responses,
             number,
+            may_lose_messages,
             next_request,
             decoder,
             min_echo,
@@ -60,8 +63,9 @@ impl Input for Client {
             let is_own = (header.connection, header.room) == (connection, self.membership.room);
             ensure!(is_own, "connection {} received {header:?}", self.number);
             if header.kind == Kind::Echo {
-                ensure!(header.sequence >= self.min_echo, "{header:?} is repeated or reordered");
-                self.min_echo = header.sequence + 1;
+                skip_to_sequence(&header, &mut self.min_echo)?;
+            } else if self.may_lose_messages {
+                skip_to_sequence(&header, &mut self.next_room_message)?;
             } else {
                 check_sequence(&header, &mut self.next_room_message)?;
             }

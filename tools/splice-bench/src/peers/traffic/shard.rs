@@ -32,6 +32,8 @@ const VERIFY_CONCURRENCY: usize = 16;
 const WEIGHT_SIGMA: f64 = 1.0;
 const OVERLOAD_LATENCY: Micros = 200 * MILLISECOND;
 const DRAIN_TIMEOUT_S: u64 = 120;
+/// A datagram that is missing this long after a step is lost, so the step's rate is too high.
+const DATAGRAM_TIMEOUT: Micros = SECOND;
 
 pub(super) struct Settings {
     pub endpoint: Arc<Endpoint>,
@@ -72,7 +74,12 @@ impl Shard {
     ) -> Result<Self> {
         let mut random = Random::new(seed, Domain::Peers, &[]);
         let create_client = |(number, membership)| {
-            Client::new(number, membership, (WEIGHT_SIGMA * random.draw_normal()).exp())
+            Client::new(
+                number,
+                membership,
+                (WEIGHT_SIGMA * random.draw_normal()).exp(),
+                settings.endpoint.protocol == Protocol::Udp,
+            )
         };
         let mut clients: Vec<_> = members.map(create_client).collect();
         let total_weight: f64 = clients.iter().map(|client| client.weight).sum();
@@ -158,6 +165,14 @@ impl StepTraffic<'_> {
             return Ok(false);
         }
         let missing_count = step.outstanding_count.load(SeqCst);
+        if self.settings.endpoint.protocol == Protocol::Udp
+            && step.load != Load::Verify
+            && missing_count != 0
+            && read_clock() >= step.end + DATAGRAM_TIMEOUT
+        {
+            step.is_overloaded.store(true, SeqCst);
+            return Ok(true);
+        }
         ensure!(
             missing_count == 0 || read_clock() < step.end + DRAIN_TIMEOUT_S * SECOND,
             "{missing_count} messages are missing after {DRAIN_TIMEOUT_S} s"
