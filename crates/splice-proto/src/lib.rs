@@ -13,6 +13,7 @@ mod interval_request;
 pub mod link;
 pub mod link_sharing;
 pub mod listen;
+pub mod outbound;
 mod protocol;
 pub mod replica_drop;
 pub mod route;
