@@ -56,6 +56,8 @@ pub struct GatewayProfile {
     pub wildcard_domains: Option<Vec<String>>,
     /// It could not bind these, so they may belong to another program.
     pub unbound_sockets: Vec<PublicSocket>,
+    /// `None` if it carries no outbound connections, as in release 0.4.0.
+    pub outbound: Option<crate::OutboundListener>,
 }
 
 /// An address on which a gateway listens for clients.

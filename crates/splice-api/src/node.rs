@@ -113,6 +113,7 @@ pub struct GatewayHeartbeat {
     pub incarnation: Incarnation,
     /// Every worker has applied this version, and so has dropped the generations that it fences.
     pub applied_version: MapVersion,
+    /// It includes the outbound connections.
     pub connection_count: u64,
     pub link_count: u64,
     /// How many more links the descriptor limit allows. `None` if unknown.
@@ -144,6 +145,8 @@ pub struct GatewayHeartbeat {
     pub supports_replicas: bool,
     /// The services whose holder has announced its finish on a link, each with that holder's generation.
     pub finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
+    /// The outbound connections of each service that has any.
+    pub outbound_connection_counts: std::collections::BTreeMap<ServiceId, u64>,
 }
 
 /// Why a gateway cannot accept a service's clients.

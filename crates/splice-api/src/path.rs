@@ -65,6 +65,8 @@ pub const MOVE_BATCHES: &str = "/v1/move-batches";
 pub const RESHUFFLES: &str = "/v1/reshuffles";
 /// GET: `PolicyStatus`. PUT `PolicyUpdate`: `PolicyStatus`.
 pub const RESHUFFLE_POLICY: &str = "/v1/reshuffle-policy";
+/// GET: `ClusterOutbound`. PATCH `OutboundUpdate`: `Committed`.
+pub const OUTBOUND: &str = "/v1/outbound";
 /// POST `RolloutRequest`: `OperationPlan`.
 pub const ROLLOUTS: &str = "/v1/rollouts";
 /// POST `Selection`: `RolloutStatus`. It changes nothing.

@@ -36,6 +36,8 @@ pub struct ServiceSpec {
     /// `journal/replica-control.md`.
     #[serde(default, skip_serializing_if = "crate::replica::is_zero")]
     pub replicas: u32,
+    #[serde(default, skip_serializing_if = "crate::OutboundSettings::is_empty")]
+    pub outbound: crate::OutboundSettings,
 }
 
 impl ServiceSpec {
@@ -68,6 +70,9 @@ pub struct ServiceUpdate {
     /// It takes effect at once, without a new revision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<u32>,
+    /// It takes effect at once, without a new revision.
+    #[serde(default, skip_serializing_if = "crate::OutboundUpdate::is_empty")]
+    pub outbound: crate::OutboundUpdate,
 }
 
 /// A service and its route. It omits the environment, which may hold secrets.
@@ -134,6 +139,9 @@ pub struct Service {
     /// Why a move without `force` would be refused now.
     #[serde(default)]
     pub move_refusal: Option<String>,
+    /// The value of `ServiceSpec::outbound`.
+    #[serde(default)]
+    pub outbound: crate::OutboundSettings,
 }
 
 /// One instance at one private address.

@@ -31,6 +31,8 @@ pub struct ServiceTemplate {
     pub max_services: Option<u32>,
     #[serde(skip_serializing_if = "crate::replica::is_zero")]
     pub replicas: u32,
+    #[serde(default, skip_serializing_if = "crate::OutboundSettings::is_empty")]
+    pub outbound: crate::OutboundSettings,
 }
 
 /// Creates a service from a template.

@@ -88,6 +88,9 @@ pub struct GatewayGroup {
     /// For `GatewayInventory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub summary: Option<Box<crate::ClusterSummary>>,
+    /// Every service may have outbound connections to these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outbound_destinations: Vec<crate::Destination>,
 }
 
 /// One registered gateway.
@@ -133,6 +136,8 @@ pub struct GatewayService {
     /// For `GatewayInventory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub summary: Option<crate::ServiceSummary>,
+    #[serde(default)]
+    pub outbound: crate::OutboundAccess,
 }
 
 /// A service that has lost clients, which a stale gateway could still deliver to it.
@@ -300,4 +305,6 @@ pub struct InstanceView {
     /// The address to which this replica changes, until it reports `ReplicaAddressSettled`.
     #[serde(default)]
     pub next_address: Option<AssignedAddress>,
+    #[serde(default)]
+    pub outbound: crate::OutboundView,
 }

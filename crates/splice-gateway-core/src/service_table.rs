@@ -327,6 +327,7 @@ mod tests {
             preferred_gateways: Vec::new(),
             is_holder_suspected: true,
             summary: None,
+            outbound: Default::default(),
         };
         let delta = GatewayView { services: vec![entry], ..GatewayView::default() };
         table.apply_delta(delta, MapVersion(1), Incarnation(1));

@@ -73,6 +73,8 @@ pub struct Config {
     pub quic: QuicOptions,
     pub udp: UdpOptions,
     pub dns: crate::DnsOptions,
+    #[serde(skip_serializing_if = "crate::OutboundOptions::is_default")]
+    pub outbound: crate::OutboundOptions,
     /// Off by default, because it needs a network helper and a hook for the operator's network. See
     /// `journal/gateway-evacuation.md`.
     pub evacuation: Option<crate::EvacuationOptions>,
@@ -177,6 +179,7 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
         self.dns.validate()?;
+        self.outbound.validate()?;
         self.evacuation.iter().try_for_each(|options| options.validate(self))?;
         splice_api::validate_name("group", &self.group)?;
         if let Some(domain) = &self.failure_domain {
@@ -268,6 +271,7 @@ impl Default for Config {
             quic: QuicOptions::default(),
             udp: UdpOptions::default(),
             dns: Default::default(),
+            outbound: Default::default(),
             evacuation: None,
         }
     }

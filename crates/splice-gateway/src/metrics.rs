@@ -20,6 +20,12 @@ splice_node::define_metrics! {
     opens: LabelledCounter,
     /// Client connections that ended or were refused, by reason.
     closes: LabelledCounter,
+    /// Connections of services to destinations, whose legs this gateway holds.
+    outbound_connections: Gauge,
+    /// Outbound connections that services have asked for.
+    outbound_opens: Counter,
+    /// Outbound connections that ended or were refused, by reason.
+    outbound_closes: LabelledCounter,
     /// Closes that the rate limit kept out of the log.
     suppressed_close_logs: Counter,
     /// Log lines that stderr did not accept.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use splice_api::Scheme;
 use splice_gateway_core::{CloseReason, CloseRecord, LinkFailure, Observation};
+use splice_proto::outbound::LegEnd;
 use tokio::{sync::mpsc, time::sleep};
 
 use self::events::PendingEvents;
@@ -75,6 +76,15 @@ impl Recorder {
         } else if !record.reason.is_caused_by_cluster() || self.resets.try_send(record).is_err() {
             self.metrics.suppressed_close_logs.inc();
         }
+    }
+
+    /// Returns whether the close of an outbound connection may be logged, and counts it otherwise.
+    pub(crate) fn admit_outbound_line(&self, end: LegEnd) -> bool {
+        let is_caused_by_cluster = matches!(end, LegEnd::Fenced | LegEnd::InstanceLost);
+        let window = if end == LegEnd::Finished { "outbound" } else { end.as_str() };
+        let is_admitted = is_caused_by_cluster || self.admit_line(window, Instant::now());
+        self.metrics.suppressed_close_logs.inc_by((!is_admitted).into());
+        is_admitted
     }
 
     fn admit_line(&self, reason: &'static str, now: Instant) -> bool {

@@ -75,6 +75,18 @@ impl Credentials {
         self.build_server_config(ClientPolicy::GatewayPeer, None)
     }
 
+    /// Builds the configuration of a gateway's listener for outbound sessions. It admits instances.
+    pub fn build_outbound_server_config(&self) -> ServerConfig {
+        self.build_server_config(ClientPolicy::Instance, None)
+    }
+
+    /// Returns whether the peer of a completed handshake has used a revoked key. Only the
+    /// configurations of servers check that themselves.
+    pub fn is_peer_revoked(&self, chain: &[rustls::pki_types::CertificateDer<'_>]) -> bool {
+        let info = chain.first().and_then(|leaf| crate::CertificateInfo::parse(leaf).ok());
+        info.is_none_or(|info| self.is_key_revoked(&info.key_id))
+    }
+
     fn finish_client_config(
         &self,
         builder: ConfigBuilder<ClientConfig, WantsClientCert>,

@@ -51,11 +51,14 @@ pub(crate) enum ClientPolicy {
     LinkPeerOf(Identity),
     /// A gateway or a control node.
     GatewayPeer,
+    /// Any instance.
+    Instance,
 }
 
 impl ClientPolicy {
     fn is_admitted(&self, peer: &Identity) -> bool {
         match (self, peer) {
+            (Self::Instance, _) => matches!(peer, Identity::Instance { .. }),
             (Self::Optional, _) | (_, Identity::Gateway { .. }) => true,
             (Self::GatewayPeer, Identity::Control { .. }) => true,
             (

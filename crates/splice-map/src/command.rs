@@ -155,6 +155,7 @@ pub enum Command {
         subject: String,
         key_id: String,
     },
+    UpdateOutbound(#[serde(with = "As::<Stored>")] splice_api::OutboundUpdate),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

@@ -201,6 +201,7 @@ impl RouteMap {
             || service.ownership.version == version
             || service.suspected_version != previous.suspected_version
             || service.get_relayed_drop() != previous.relayed_drop
+            || service.has_outbound_access_changed(&previous.instances, &self.cluster)
             || (self.cluster.is_version_4() && service.build_summary() != previous.summary)
         {
             service.view_version = version;

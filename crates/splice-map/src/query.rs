@@ -227,6 +227,7 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         is_hung: service.recovery.is_holder_hung(),
         is_on_trial: service.get_open_trial().is_some(),
         replica_count: service.spec.replicas,
+        outbound: service.spec.outbound.clone(),
         replicas: describe_replica(service).into_iter().collect(),
         unprotected_reason: describe_unprotected_reason(service),
         replica_refusal: get_replica_refusal(service).cloned(),

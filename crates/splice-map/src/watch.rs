@@ -42,7 +42,7 @@ impl RouteMap {
             view.group = Some(self.describe_group(group));
             view.services = (self.services.values())
                 .filter(|service| !service.is_deleted && service.spec.group_name() == group_name)
-                .map(|service| describe_gateway_service(service))
+                .map(|service| describe_gateway_service(service, &self.cluster))
                 .collect();
             view.fences = (self.index.unfenced.iter().map(|id| &self.services[id]))
                 .filter(|service| service.spec.group_name() == group_name)
@@ -55,7 +55,9 @@ impl RouteMap {
         for service_id in changes {
             view.fences.extend(self.services.get(&service_id).and_then(|it| it.describe_fence()));
             match self.services.get(&service_id).filter(|service| !service.is_deleted) {
-                Some(service) => view.services.push(describe_gateway_service(service)),
+                Some(service) => {
+                    view.services.push(describe_gateway_service(service, &self.cluster))
+                }
                 None => view.removed_services.push(service_id),
             }
         }
@@ -146,11 +148,13 @@ impl RouteMap {
                 accepts_termination_deadline: false,
                 is_holder_departing: false,
                 next_address: None,
+                outbound: Default::default(),
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
         let group = self.cluster.get_group(service.spec.group_name());
-        if since >= Some(service.view_version.max(group.roster_version)) {
+        let outbound_version = service.get_outbound_version(&self.cluster);
+        if since >= Some(service.view_version.max(group.roster_version).max(outbound_version)) {
             return Ok(WatchEvent::Keepalive { version });
         }
         let query = service.recovery.query.filter(|query| query.instance_id == instance_id);
@@ -185,6 +189,7 @@ impl RouteMap {
             accepts_termination_deadline: self.cluster.is_version_5(),
             is_holder_departing: service.is_holder_departing(),
             next_address: instance.get_next_address(),
+            outbound: service.describe_outbound_view(&self.cluster),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }
@@ -208,7 +213,12 @@ impl RouteMap {
     fn get_settings_version(&self) -> MapVersion {
         let cluster = &self.cluster;
         (cluster.groups.values().map(|group| group.settings_version))
-            .chain([cluster.policy.version, cluster.cordon_version, cluster.safeguard_version])
+            .chain([
+                cluster.policy.version,
+                cluster.cordon_version,
+                cluster.safeguard_version,
+                cluster.outbound.version,
+            ])
             .fold(cluster.keys.revocation_version, Ord::max)
     }
 
@@ -234,6 +244,7 @@ impl RouteMap {
         let networks = self.cluster.pools.keys().flat_map(AddressPool::to_networks).collect();
         GatewayGroup {
             summary: Some(self.build_summary().into()),
+            outbound_destinations: self.cluster.outbound.settings.destinations.clone(),
             public_gateways: group
                 .iter_registered()
                 .filter_map(|it| it.describe_publicly())
@@ -286,7 +297,10 @@ impl RouteMap {
     }
 }
 
-fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
+fn describe_gateway_service(
+    service: &ServiceRecord,
+    cluster: &crate::state::Cluster,
+) -> GatewayService {
     let refusals = &service.ownership.refusals;
     GatewayService {
         name: service.spec.name.clone(),
@@ -296,6 +310,7 @@ fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
         refusals: (refusals.version > MapVersion(0)).then(|| refusals.clone().into()),
         route: service.route.clone(),
         summary: Some(service.build_summary()),
+        outbound: service.describe_outbound_access(cluster),
         dropped_replica_epoch: service.get_relayed_drop(),
         is_holder_suspected: service.suspected_version.is_some(),
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use splice_api::{Status, path};
+use splice_api::{ClusterOutbound, Committed, OutboundUpdate, Status, path};
 use splice_init::{
     create_operator_client,
     topology::{NodeSpec, Role},
@@ -129,6 +129,23 @@ impl LocalCluster {
         }
         let expected_count = self.nodes.iter().filter(|node| node.role != Role::Control).count();
         wait_for_registrations(self.directory(), expected_count, READY_TIMEOUT).await
+    }
+
+    /// Lets gateways carry the outbound connections to `networks`, unless the list was ever set.
+    pub async fn list_own_networks(&self, networks: &[&str]) -> Result<()> {
+        let client = create_operator_client(self.directory())?;
+        let current: ClusterOutbound = client.get(path::OUTBOUND).send().await?;
+        let destinations = networks.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
+        let update = OutboundUpdate { destinations: Some(destinations), ..Default::default() };
+        let deadline = Instant::now() + READY_TIMEOUT;
+        // A resumed cluster of an earlier release refuses this until it has raised its format.
+        while current == ClusterOutbound::default()
+            && let Err(error) = client.patch(path::OUTBOUND).json(&update).send::<Committed>().await
+        {
+            ensure!(Instant::now() < deadline, "cannot list the outbound destinations: {error}");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Leaves the cluster running after this process exits.

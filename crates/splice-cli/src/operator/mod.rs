@@ -14,6 +14,7 @@ mod loss;
 mod manifest;
 mod moves;
 mod operation;
+mod outbound;
 mod output;
 mod parse;
 mod replica;
@@ -73,6 +74,9 @@ pub enum OperatorCommand {
     /// List, evacuate and uncordon failure domains, and confirm the power-off of a lost one.
     #[command(subcommand)]
     Zone(zone::ZoneCommand),
+    /// List the destinations to which an unmodified server's own connections survive moves.
+    #[command(subcommand)]
+    Outbound(outbound::OutboundCommand),
     /// Issue keys to operators, viewers and matchmakers, and list and revoke any key.
     #[command(subcommand)]
     Key(key::KeyCommand),
@@ -128,6 +132,7 @@ async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result
         OperatorCommand::Operation(command) => operation::run_command(session, command).await,
         OperatorCommand::Host(command) => host::run_command(session, command).await,
         OperatorCommand::Zone(command) => zone::run_command(session, command).await,
+        OperatorCommand::Outbound(command) => outbound::run_command(session, command).await,
         OperatorCommand::Key(command) => key::run_command(session, command).await,
         OperatorCommand::Cluster(command) => cluster::run_command(session, command).await,
         OperatorCommand::Gateway(command) => gateway::run_command(session, command).await,

@@ -17,6 +17,7 @@ use super::{
     listen_url::parse_listen_url,
     logs::{LogArguments, print_logs},
     moves::{format_move, list_recent_moves, wait_for_move},
+    outbound::{self, OutboundArguments},
     output::{format_optional, format_table},
     parse::{parse_key_value, parse_name, parse_seconds, to_milliseconds},
     replica::{format_replicas, wait_for_replica},
@@ -105,6 +106,8 @@ pub struct LaunchSettings {
     /// doubles the service's memory, and adds a round trip to its output.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(..=i64::from(splice_api::MAX_REPLICAS)))]
     pub replicas: Option<u32>,
+    #[command(flatten)]
+    pub outbound: OutboundArguments,
     /// The program that agents start, and its arguments.
     #[arg(last = true)]
     pub command: Vec<String>,
@@ -126,7 +129,7 @@ pub struct CreateArguments {
     #[arg(long, conflicts_with_all = ["command", "host", "environment", "working_directory"])]
     external: bool,
     /// Take the whole definition from this template. NAME must start with TEMPLATE and a hyphen.
-    #[arg(long, value_parser = parse_name, conflicts_with_all = ["LaunchSettings", "listen", "host", "group", "external"])]
+    #[arg(long, value_parser = parse_name, conflicts_with_all = ["environment", "labels", "working_directory", "replicas", "command", "OutboundArguments", "listen", "host", "group", "external"])]
     template: Option<String>,
     /// Return once the service is registered.
     #[arg(long)]
@@ -156,8 +159,8 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
     match command {
         ServiceCommand::Create(arguments) => create_service(session, arguments).await,
         ServiceCommand::Get(ServiceName { name }) => {
-            let request = client.get(fill_parameter(path::SERVICE, name));
-            output.print_response(request, |service| format_service(&service)).await
+            let (service, document) = outbound::fetch_service(session, &name).await?;
+            output.print(&document, |_| format_service(&service, &document))
         }
         ServiceCommand::Endpoints(ServiceName { name }) => print_endpoints(session, &name).await,
         ServiceCommand::Logs(arguments) => print_logs(session, arguments).await,
@@ -225,6 +228,7 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
         group,
         host,
         replicas: definition.settings.replicas.unwrap_or(0),
+        outbound: definition.settings.outbound.into_settings(),
         working_directory: resolve_directory(definition.settings.working_directory)?
             .filter(|path| !path.is_empty()),
     };
@@ -246,7 +250,9 @@ async fn finish_creation(
     gateways_path: &str,
 ) -> Result<()> {
     if no_wait {
-        return session.output.print(&created, |created| format_service(&created.service));
+        return session
+            .output
+            .print(&created, |created| format_service(&created.service, &serde_json::Value::Null));
     }
     let service = wait_for_start(session, &created.service.name).await?;
     if service.epoch.0 == 0 {
@@ -316,6 +322,7 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
         set_environment: set_environment.into_iter().collect(),
         unset_environment,
         replicas: definition.settings.replicas,
+        outbound: definition.settings.outbound.into_update(),
     };
     ensure!(
         update != ServiceUpdate { expected_version, ..ServiceUpdate::default() },
@@ -426,7 +433,7 @@ async fn print_when_served(
     let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
     result.with_context(|| format!("service {} is registered but not served", service.name))?;
     let document = attach_endpoints(session, service.clone()).await?;
-    session.output.print(&document, |_| format_service(service))
+    session.output.print(&document, |_| format_service(service, &serde_json::Value::Null))
 }
 
 pub fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<Progress<()>> {
@@ -467,7 +474,7 @@ fn collect_unless_empty<T, Collection: FromIterator<T>>(items: Vec<T>) -> Option
     (!items.is_empty()).then(|| items.into_iter().collect())
 }
 
-fn format_service(service: &Service) -> String {
+fn format_service(service: &Service, document: &serde_json::Value) -> String {
     let labels: Vec<_> =
         service.labels.iter().map(|(key, value)| format!("{key}={value}")).collect();
     let fields = [
@@ -490,6 +497,8 @@ fn format_service(service: &Service) -> String {
         ("waiting for", service.waiting_for.clone().unwrap_or_default()),
         ("last failure", service.last_failure.clone().unwrap_or_default()),
         ("listen", format_listen_urls(&service.listen)),
+        ("outbound", outbound::format_settings(&service.outbound)),
+        ("outbound open", outbound::format_connections(document)),
         ("group", service.group.clone()),
         ("labels", labels.join(" ")),
         ("command", service.command.join(" ")),

@@ -76,6 +76,7 @@ pub async fn run_command(session: &Session, command: TemplateCommand) -> Result<
                 matchmakers,
                 max_services,
                 replicas: settings.replicas.unwrap_or(0),
+                outbound: settings.outbound.into_settings(),
             };
             let request = client.put(fill_parameter(path::TEMPLATE, &name)).json(&template);
             session.commit(request, format!("set template {name}")).await

@@ -43,6 +43,17 @@ async fn change_member(
     call.call_leader(LeaderRequest::ChangeMember { actor, idempotency_key, name, address }).await
 }
 
+pub(super) async fn get_outbound(call: Call, _: NoBody) -> JsonResult<splice_api::ClusterOutbound> {
+    Ok(Json::new(&call.consensus.read_map().await?.get_outbound_settings()))
+}
+
+pub(super) async fn update_outbound(
+    call: Call,
+    update: splice_api::OutboundUpdate,
+) -> JsonResult<splice_api::Committed> {
+    call.write(Command::UpdateOutbound(update)).await
+}
+
 pub(super) async fn get_backup(call: Call, _: NoBody) -> Result<Binary, ApiError> {
     call.consensus.wait_for_barrier().await?;
     Ok(Binary(call.consensus.replica.read_in_background(RouteMap::encode_snapshot).await.into()))

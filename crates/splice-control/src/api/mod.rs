@@ -104,6 +104,7 @@ fn register_endpoints() -> Registry {
             Post MOVE_BATCHES moves::request_batch, "Queue many moves in one commit";
             Post RESHUFFLES moves::request_reshuffle, "Move each selected service once";
             Put RESHUFFLE_POLICY moves::set_policy, "Set or end the recurring reshuffle";
+            Patch OUTBOUND cluster::update_outbound, "Change the destinations of outbound connections";
             Post ROLLOUTS rollouts::start_rollout, "Deploy pending revisions in stages";
             Post ROLLBACKS rollouts::start_rollback, "Undo a deployment";
             Get SERVICE_REVISIONS rollouts::list_revisions, "List a service's revisions";
@@ -132,6 +133,7 @@ fn register_endpoints() -> Registry {
             Get MOVES moves::list_moves, "List unfinished and recent moves";
             Get MOVE moves::get_move, "Get a move, or wait until it is finished";
             Get RESHUFFLE_POLICY moves::get_policy, "Get the recurring reshuffle";
+            Get OUTBOUND cluster::get_outbound, "Get the destinations of outbound connections";
             Post ROLLOUT_STATUS rollouts::get_status, "Get pending revisions and the latest rollout";
             Get OPERATIONS moves::list_operations, "List batches, reshuffles and evacuations";
             Get OPERATION moves::get_operation, "Get an operation, or wait until it is finished";

@@ -104,6 +104,14 @@ pub(crate) async fn run_control_thread(
         })
         .collect::<Result<_>>()?;
     let peer_listener = evacuation::bind_peer_port(&data_path, &mut resources.auxiliary_sockets)?;
+    let private_address = data_path.quic.sockets.get_forwarding_address();
+    if let Some(address) =
+        data_path.config.outbound.address.or(private_address.map(|it| (it.ip(), 0).into()))
+    {
+        let listener = (resources.auxiliary_sockets.bind_tcp(address))
+            .with_context(|| format!("cannot bind outbound.address {address}"))?;
+        data_path.outbound.listen(listener, &credentials)?;
+    }
     resources.auxiliary_sockets.close_unused();
     let workers = (polls.into_iter().enumerate())
         .map(|(index, poll)| {
@@ -135,6 +143,7 @@ pub(crate) async fn run_control_thread(
     // Until here a signal ends the process, and so leaves a predecessor running.
     let mut signal = ShutdownSignal::install()?;
     upgrade.map_or(Ok(()), |upgrade| upgrade.commit(&session, &data_path))?;
+    data_path.outbound.resume();
     let apply_config = async |config: Config| {
         config.validate()?;
         let replacement = credentials.load_replacement(&config.credentials)?;
@@ -175,6 +184,7 @@ pub(crate) async fn run_control_thread(
         () = sample_gauges(&session, &data_path) => Ok(()),
     };
     data_path.mailboxes.broadcast(|| Message::Stop);
+    data_path.outbound.shut_down();
     for worker in workers {
         worker.join().expect("a worker that panics ends the process");
     }
@@ -239,6 +249,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         metrics.budget_peak_bytes.set(metrics.budget_peak_bytes.get().max(used_bytes));
         metrics.connections.set(session.count_connections() as i64);
         metrics.udp_flows.set(data_path.udp.flows.count_flows() as i64);
+        metrics.outbound_connections.set(data_path.outbound.count_all_legs() as i64);
         metrics.available_descriptors.set(admission.count_available_descriptors() as i64);
         metrics.handshakes.set(admission.tcp_handshakes.get_count() as i64);
         metrics.quic_handshakes.set(admission.quic_handshakes.get_count() as i64);

@@ -286,6 +286,7 @@ impl Session {
         let (mut services, mut listeners) =
             (self.services.borrow_mut(), self.listeners.borrow_mut());
         self.authority.apply_delta(&delta);
+        self.data_path.outbound.apply_delta(&delta, incarnation);
         let update = services.apply_delta(delta, version, incarnation);
         let has_listeners = self.lifecycle.get() != Lifecycle::Replaced;
         services
@@ -367,10 +368,13 @@ impl Session {
         let incarnation = self.incarnation.get()?;
         let (silent_services, holder_silences_ms) =
             services.measure_silences(settings.ping_interval, Instant::now());
+        let outbound_connection_counts = data_path.outbound.count_legs();
         let mut heartbeat = GatewayHeartbeat {
             incarnation,
             applied_version: data_path.applied_versions.get_lowest(),
-            connection_count: data_path.balancer.count_connections() as u64,
+            connection_count: data_path.balancer.count_connections() as u64
+                + outbound_connection_counts.values().sum::<u64>(),
+            outbound_connection_counts,
             link_count: data_path.admission.links.get_count() as u64,
             available_link_count: Some(data_path.admission.count_available_descriptors() as u64),
             budget_used_bytes: settings.budget.used() as u64,
@@ -385,6 +389,7 @@ impl Session {
             release: Some(splice_api::Release::get_current()),
             supports_replicas: true,
             profile: GatewayProfile {
+                outbound: data_path.outbound.describe_listener(),
                 wildcard_domains: Some(self.certificates.list_wildcard_domains()),
                 unbound_sockets: self.listeners.borrow().list_unbound_sockets(),
                 ..build_profile(

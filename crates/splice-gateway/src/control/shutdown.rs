@@ -26,6 +26,7 @@ pub(super) async fn drain_after_signal(
     let drain = async {
         sleep(Duration::from_millis(timeouts.shutdown_delay_ms)).await;
         session.set_lifecycle(Lifecycle::Draining);
+        data_path.outbound.refuse_new_legs();
         wait_until_drained(session, data_path).await;
         // Until it is closed, a pooled connection can start another request.
         data_path.wait_for_workers(Message::CloseIdleConnections).await;
@@ -79,6 +80,7 @@ async fn wait_until_drained(session: &Session, data_path: &DataPath) {
             && data_path.admission.tcp_handshakes.get_count() == 0
             && data_path.admission.deliveries.get_count() == 0
             && session.predecessors.is_empty()
+            && data_path.outbound.count_all_legs() == 0
             && !data_path.activity.is_forwarding()
     };
     loop {

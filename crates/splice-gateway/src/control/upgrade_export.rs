@@ -88,6 +88,7 @@ pub(super) async fn hand_over(
         Err(error) => {
             channel.shut_down();
             data_path.mailboxes.broadcast(|| Message::ResumeLinkSharing);
+            data_path.outbound.resume();
             tracing::warn!(
                 pid,
                 error = format!("{error:#}"),
@@ -124,6 +125,7 @@ async fn run_upgrade(
         let commit = Commit { connections: sender.clone(), forwarding_socket };
         worker.send(commit).expect("a worker that fails ends the process");
     }
+    data_path.outbound.release_sessions();
     session.release_to_successor();
     Ok(SuccessorChannel::new(reports, connections))
 }
@@ -228,6 +230,9 @@ fn transfer_tunnels(
             }
             WaitForWorker => {}
             SendEnd => {
+                data_path.outbound.export_sessions(|state, descriptors| {
+                    channel.send(&TunnelExport::OutboundSession(state), descriptors)
+                })?;
                 let end = TunnelExport::End(data_path.directory.list_followed_holders());
                 channel.send(&end, &ExportedDescriptors::default())?;
             }

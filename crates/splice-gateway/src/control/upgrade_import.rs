@@ -192,7 +192,15 @@ impl PendingUpgrade {
         tunnel: &mut Option<Import>,
     ) -> Result<SuccessorInput> {
         loop {
-            match self.channel.receive(RECEIVE_TIMEOUT)? {
+            let mut export = self.channel.receive(RECEIVE_TIMEOUT)?;
+            while let (TunnelExport::OutboundSession(state), descriptors) = export {
+                data_path.outbound.import_session(&state, descriptors)?;
+                export = self.channel.receive(RECEIVE_TIMEOUT)?;
+            }
+            match export {
+                (TunnelExport::OutboundSession(_), _) => {
+                    unreachable!("the loop imports each session")
+                }
                 (TunnelExport::UdpSockets(sockets), mut descriptors) => {
                     let sockets = sockets.into_iter().map(|it| it.take_sockets(&mut descriptors));
                     let sockets = sockets.collect::<Result<_>>()?;

@@ -102,6 +102,8 @@ pub(crate) enum TunnelExport {
         #[serde(with = "serde_bytes")]
         state: Vec<u8>,
     },
+    /// Release 0.4.0 cannot read it, so an upgrade to that release fails instead of losing the legs.
+    OutboundSession(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// One tunnel with its links and clients.

@@ -57,7 +57,7 @@ impl GatewayRecord {
         Some(PublicGateway { name, public_ips, failure_domain, is_available, unbound_sockets })
     }
 
-    fn is_available(&self) -> bool {
+    pub(crate) fn is_available(&self) -> bool {
         let is_refusing = self.steering.profile.as_ref().is_some_and(|it| it.is_refusing_clients);
         !(is_refusing || self.steering.is_silent || self.peer.is_draining || self.is_stopped)
     }

@@ -191,6 +191,7 @@ impl RouteMap {
             Command::RevokeJoinTokens { service } => self.revoke_join_tokens(&service)?,
             Command::Restore { backup } => return self.restore_backup(&backup, false),
             Command::ForceRestore { backup } => return self.restore_backup(&backup, true),
+            Command::UpdateOutbound(update) => self.update_outbound_settings(update)?,
             Command::RecordKey(key) => self.record_key(key)?,
             Command::AdmitKey { subject, key_id } => self.admit_key(subject, key_id)?,
             Command::RevokeKeys { target, kept_key_id, min_issue_time_s } => {
@@ -236,7 +237,7 @@ fn check_version(expected: Option<MapVersion>, current: MapVersion) -> Result<()
     }
 }
 
-fn check_range<T: PartialOrd + std::fmt::Display>(
+pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
     parameter: &str,
     value: T,
     range: std::ops::RangeInclusive<T>,

@@ -241,6 +241,9 @@ impl RouteMap {
                 self.cluster.history.push_finished_service(service_id);
             }
         }
+        if restores_settings && self.cluster.outbound.settings.is_empty() {
+            self.replace_outbound_settings(backup.outbound.settings.clone());
+        }
         let gateways = self.cluster.groups.values_mut().flat_map(|group| &mut group.gateways);
         for peer in gateways.filter(|_| restores_settings).map(|gateway| &mut gateway.peer) {
             peer.is_draining |= backup.drained_expired_gateways.contains(&peer.name);

@@ -39,6 +39,7 @@ fn list_lines(spec: &ServiceSpec) -> BTreeSet<String> {
         labels,
         working_directory,
         replicas,
+        outbound,
         name: _,
         group: _,
         host: _,
@@ -50,5 +51,8 @@ fn list_lines(spec: &ServiceSpec) -> BTreeSet<String> {
     lines.extend(labels.iter().map(|(key, value)| format!("label {key:?} = {value:?}")));
     lines.extend(working_directory.iter().map(|path| format!("working_directory {path:?}")));
     lines.extend((*replicas > 0).then(|| format!("replicas {replicas}")));
+    lines.extend(outbound.destinations.iter().map(|it| format!("outbound.destination {it}")));
+    lines.extend(outbound.resettable.iter().map(|it| format!("outbound.resettable {it}")));
+    lines.extend(outbound.max_connections.map(|it| format!("outbound.max_connections {it}")));
     lines
 }

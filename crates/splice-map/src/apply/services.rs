@@ -52,6 +52,7 @@ impl RouteMap {
             environment: update.environment.unwrap_or(current.environment),
             labels: update.labels.unwrap_or(current.labels),
             replicas: update.replicas.unwrap_or(current.replicas),
+            outbound: update.outbound.apply_to(current.outbound),
             working_directory: (update.working_directory.or(current.working_directory))
                 .filter(|path| !path.is_empty()),
             ..current
@@ -283,6 +284,7 @@ pub(super) fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Resul
     validate_name("group", spec.group_name())?;
     check_range("the number of listen URLs", spec.listen.len(), 1..=MAX_LISTEN_URLS)?;
     check_range("replicas", spec.replicas, 0..=MAX_REPLICAS)?;
+    crate::outbound::validate_settings(&spec.outbound)?;
     if spec.replicas > 0 && spec.command.is_empty() {
         return reject("replicas need a command, because agents start them".to_owned());
     }

@@ -246,6 +246,7 @@ impl RouteMap {
             group,
             host: None,
             replicas: template.replicas,
+            outbound: template.outbound.clone(),
             working_directory,
         })
     }

@@ -72,7 +72,8 @@ impl Observation<'_> {
     }
 
     /// Drops what the map's format cannot store, or the profile would be committed without end.
-    fn restrict_profile(&self, profile: GatewayProfile) -> GatewayProfile {
+    fn restrict_profile(&self, mut profile: GatewayProfile) -> GatewayProfile {
+        profile.outbound.take_if(|_| !self.map.cluster.is_version_5());
         match self.map.cluster.is_version_3() {
             true => profile,
             false => GatewayProfile { wildcard_domains: None, unbound_sockets: vec![], ..profile },

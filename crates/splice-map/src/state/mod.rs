@@ -111,6 +111,8 @@ pub(crate) struct Cluster {
     pub revocation_wait: Option<RevocationWait>,
     #[serde(with = "As::<crate::Since5>")]
     pub losses: losses::Losses,
+    #[serde(with = "As::<crate::Since5<Stored>>")]
+    pub outbound: splice_api::ClusterOutbound,
     /// When `zone_fence_command` was last started for each zone.
     #[serde(with = "As::<crate::Since5>")]
     pub zone_power_offs_ms: BTreeMap<String, u64>,

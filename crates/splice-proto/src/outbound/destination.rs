@@ -22,13 +22,22 @@ const LOCAL_NETWORKS: [IpNet; 4] = [
 /// An address or a network, and optionally its ports: `10.0.0.0/8`, `10.0.0.5:5432`,
 /// `10.0.0.0/8:5000-5100` or `[fd00::/8]:5432`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
 #[serde(try_from = "String", into = "String")]
 pub struct Destination {
     network: IpNet,
     /// The first and the last.
     ports: (u16, u16),
 }
+
+#[cfg(feature = "openapi")]
+impl utoipa::PartialSchema for Destination {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        String::schema()
+    }
+}
+
+#[cfg(feature = "openapi")]
+impl utoipa::ToSchema for Destination {}
 
 /// The text is not a [`Destination`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

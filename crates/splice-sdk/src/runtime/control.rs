@@ -53,7 +53,10 @@ pub(super) struct Control {
 
 impl Control {
     /// Waits for the instance's launch, and starts the thread. It wakes `waker` on each event.
-    pub(super) fn start(waker: Arc<mio::Waker>) -> Result<(Self, Startup), RunError> {
+    pub(super) fn start(
+        waker: Arc<mio::Waker>,
+        observe_view: super::ViewObserver,
+    ) -> Result<(Self, Startup), RunError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let _guard = handle.enter();
@@ -74,9 +77,13 @@ impl Control {
         let (heartbeat_switch, should_send) = watch::channel(false);
         let health_check = HealthCheck::default();
         runtime.spawn(health_check.clone().run_checks(client.clone(), waker.clone(), should_send));
+        let (launch, own_credentials) = (file.launch.clone(), credentials.clone());
         runtime.spawn(forward_events(
             client.clone(),
-            credentials.clone(),
+            move |view| {
+                own_credentials.set_revoked_keys(view.revoked_key_ids.clone());
+                observe_view(view, &launch, &own_credentials);
+            },
             terminate,
             event_sender,
             heartbeat_switch,
@@ -177,7 +184,7 @@ async fn defer_open_queries(
 
 async fn forward_events(
     client: ControlClient,
-    credentials: Credentials,
+    handle_view: impl Fn(&InstanceView),
     mut terminate: Signal,
     sender: mpsc::Sender<ControlEvent>,
     heartbeat_switch: watch::Sender<bool>,
@@ -192,7 +199,7 @@ async fn forward_events(
             _ = terminate.recv() => ControlEvent::Terminate,
             event = views.next_event() => match event {
                 Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
-                    credentials.set_revoked_keys(view.revoked_key_ids.clone());
+                    handle_view(&view);
                     heartbeat_switch.send_replace(view.should_send_heartbeats);
                     let query = view.replica_query.filter(|_| view.accepts_move_protection);
                     query_sender.send_if_modified(|it| std::mem::replace(it, query) != query);

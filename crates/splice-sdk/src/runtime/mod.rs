@@ -40,6 +40,10 @@ pub fn run(service: impl Service) -> Result<(), RunError> {
     Runtime::new(Options::default())?.run(service)
 }
 
+/// Runs on the control thread for each view, also while the event loop is blocked.
+pub(crate) type ViewObserver =
+    fn(&splice_api::InstanceView, &splice_api::Launch, &splice_identity::Credentials);
+
 /// An event loop that has not started yet.
 pub struct Runtime<S> {
     options: Options,
@@ -47,6 +51,7 @@ pub struct Runtime<S> {
     waker: Arc<mio::Waker>,
     mailbox: Mailbox<S>,
     tasks: mpsc::Receiver<Task<S>>,
+    observe_view: ViewObserver,
 }
 
 impl<S: Service> Runtime<S> {
@@ -54,7 +59,13 @@ impl<S: Service> Runtime<S> {
         let poll = mio::Poll::new()?;
         let waker = Arc::new(mio::Waker::new(poll.registry(), EventSource::Waker.into())?);
         let (mailbox, tasks) = Mailbox::new(Arc::clone(&waker));
-        Ok(Self { options, poll, waker, mailbox, tasks })
+        Ok(Self { options, poll, waker, mailbox, tasks, observe_view: |_, _, _| {} })
+    }
+
+    /// Lets the sidecar follow what control says about the instance.
+    #[doc(hidden)]
+    pub fn with_view_observer(self, observe_view: ViewObserver) -> Self {
+        Self { observe_view, ..self }
     }
 
     /// Returns a handle through which other threads reach the service.

@@ -63,6 +63,8 @@ async fn run_cluster(arguments: &DevArguments) -> Result<()> {
 
     let mut cluster = LocalCluster::start(guard, &topology.nodes, &get_binary_path()?)?;
     cluster.wait_until_ready().await?;
+    // Hosts and gateways share one loopback.
+    cluster.list_own_networks(&["127.0.0.0/8", "::1"]).await?;
     let manifest = Manifest::new(&directory, cluster.list_running_nodes(), None);
     manifest.write(&directory)?;
     // The cluster keeps running if nothing reads the output.

@@ -112,6 +112,7 @@ fn start_lab(arguments: &UpArguments) -> Result<()> {
     let mut cluster = LocalCluster::start(guard, &topology.nodes, &get_binary_path()?)?;
     namespace::enter_namespace(&network.operator_namespace)?;
     super::block_on(cluster.wait_until_ready())?;
+    super::block_on(cluster.list_own_networks(&[&format!("{}/16", namespace::PRIVATE_NETWORK)]))?;
     Manifest::new(&directory, cluster.list_running_nodes(), Some(network)).write(&directory)?;
     cluster.detach();
 

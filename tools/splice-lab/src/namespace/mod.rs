@@ -35,7 +35,7 @@ pub const OPERATOR_PRIVATE_IP: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// The operator's address on the clients' network.
 pub const OPERATOR_INTERNET_IP: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 2);
 
-const PRIVATE_NETWORK: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
+pub(crate) const PRIVATE_NETWORK: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const ROUTER_INTERNET_IP: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 1);
 const ROUTER_PUBLIC_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const ANYCAST_PREFIX: &str = "198.19.0.0/16";

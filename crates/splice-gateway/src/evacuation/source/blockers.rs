@@ -53,6 +53,9 @@ pub(super) fn list_unmovable_connections(
         format!("{count} connections use {ip}, which is not an address of this machine in evacuation.public_networks")
     });
     let mut blockers = Vec::from_iter(by_scheme.chain(by_address));
+    if let count @ 1.. = data_path.outbound.count_all_legs() {
+        blockers.push(format!("{count} outbound connections of services cannot move yet"));
+    }
     if data_path.activity.has_predecessors.load(Relaxed) {
         blockers.push("a process that an upgrade has replaced still serves connections".into());
     }

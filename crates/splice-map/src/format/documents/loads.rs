@@ -18,6 +18,8 @@ define_layouts! {
         wildcard_domains: Option<Vec<String>>,
         #[serde(with = "As::<Since3<Vec<Stored>>>")]
         unbound_sockets: Vec<PublicSocket>,
+        #[serde(with = "As::<crate::Since5<Option<Stored>>>")]
+        outbound: Option<OutboundListener>,
     }
 
     struct PublicSocket {

@@ -7,6 +7,7 @@ mod inventories;
 mod loads;
 mod moves;
 mod nodes;
+mod outbound;
 mod replicas;
 mod replies;
 mod services;

@@ -204,6 +204,8 @@ define_layouts! {
         supports_replicas: bool,
         #[serde(with = "As::<crate::Since4>")]
         finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
+        #[serde(with = "As::<crate::Since5>")]
+        outbound_connection_counts: std::collections::BTreeMap<ServiceId, u64>,
     }
 
     struct ListenError {

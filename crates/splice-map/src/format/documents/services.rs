@@ -52,6 +52,8 @@ define_layouts! {
         working_directory: Option<String>,
         #[serde(with = "As::<Since3>")]
         replicas: u32,
+        #[serde(with = "As::<crate::Since5<Stored>>")]
+        outbound: OutboundSettings,
     }
 
     struct ServiceUpdate {
@@ -68,6 +70,8 @@ define_layouts! {
         unset_environment: Vec<String>,
         #[serde(with = "As::<Since3>")]
         replicas: Option<u32>,
+        #[serde(with = "As::<crate::Since5<Stored>>")]
+        outbound: OutboundUpdate,
     }
 
     struct Service {
@@ -116,6 +120,8 @@ define_layouts! {
         is_pending_revision_failed: bool,
         #[serde(with = "As::<crate::Since5>")]
         move_refusal: Option<String>,
+        #[serde(with = "As::<crate::Since5<Stored>>")]
+        outbound: OutboundSettings,
     }
 
     struct Instance {

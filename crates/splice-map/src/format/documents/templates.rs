@@ -21,5 +21,7 @@ define_layouts! {
         max_services: Option<u32>,
         #[serde(with = "As::<Since3>")]
         replicas: u32,
+        #[serde(with = "As::<crate::Since5<Stored>>")]
+        outbound: splice_api::OutboundSettings,
     }
 }

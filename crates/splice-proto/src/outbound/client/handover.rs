@@ -163,10 +163,12 @@ impl SessionClient {
             self.sessions.insert(id, session);
         }
         standby_sessions.into_keys().for_each(|id| network.close(SocketKey::Link(id), false));
-        let attempts = self.iter_relays().filter_map(|(stream, relay)| {
-            matches!(relay.socket, SocketState::Requested | SocketState::Accepted)
-                .then(|| (get_flow(relay), stream, relay.socket))
-        });
+        let attempts = self
+            .iter_relays()
+            .filter(|(_, relay)| {
+                matches!(relay.socket, SocketState::Requested | SocketState::Accepted)
+            })
+            .map(|(stream, relay)| (get_flow(relay), stream, relay.socket));
         for (flow, stream, state) in Vec::from_iter(attempts) {
             if self.attempts.insert(flow, Some(stream)).is_none() {
                 self.unclaimed_flows.insert(flow);

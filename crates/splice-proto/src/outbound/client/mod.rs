@@ -142,9 +142,9 @@ impl SessionClient {
         }
     }
 
-    /// Returns whether [`Self::start_connect`] would continue an attempt of the image.
-    pub fn has_attempt(&self, flow: Flow) -> bool {
-        self.attempts.contains_key(&flow)
+    /// Returns the connects that the program waits for.
+    pub fn list_attempts(&self) -> Vec<Flow> {
+        self.attempts.keys().copied().collect()
     }
 
     /// Ends an attempt that the program has given up.

@@ -259,6 +259,7 @@ impl SessionClient {
                 EndpointEvent::Accepted(timeouts) if session.link_step == LinkStep::Requested => {
                     (session.timeouts, session.link_step) = (timeouts, LinkStep::Accepted);
                     (session.failure_count, session.refusal_time) = (0, None);
+                    session.detach_time.take_if(|_| self.mode == Mode::Standby);
                 }
                 // A standby link proves nothing about the session that the image will have.
                 EndpointEvent::Refused(refusal)
