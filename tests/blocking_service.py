@@ -1,120 +1,75 @@
-"""An ASGI application in which a client can start work that never ends."""
+"""A service in which a client can start work that never ends."""
 
 import asyncio
+import json
 import os
+import pickle
 import threading
 import time
-from asyncio.subprocess import PIPE
-from collections.abc import AsyncIterator
 from typing import Any
 
 import redis.asyncio as redis
-from fastapi import FastAPI, WebSocket
-from fastapi.responses import StreamingResponse
 
-from splice_sdk import asgi
-
-app = FastAPI()
-state: dict[str, Any] = {"departure_count": 0}
-members: list[WebSocket] = []
+import splice_sdk
+from splice_sdk import CloseReason, Context, HttpRequest, Message, Settings
+from splice_sdk.redis import hand_over_subscriptions
 
 
-@app.get("/events")
-def stream_events() -> StreamingResponse:
-    async def generate_events() -> AsyncIterator[str]:
-        yield "data: first\n\n"
-        await asyncio.Event().wait()
+class BlockingService(splice_sdk.Service):
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
+        hand_over_subscriptions(context)
+        self.state: dict[str, Any] = {"departure_count": 0, "poll_count": 0}
+        self.has_answer = asyncio.Event()
+        self.holds: dict[int, splice_sdk.Hold] = {}
 
-    return StreamingResponse(generate_events())
+    def get_settings(self) -> Settings:
+        return {"request_body_limit_bytes": 64 << 20}
 
-
-@app.get("/poll")
-async def wait_for_answer() -> None:
-    state["poll_count"] = state.get("poll_count", 0) + 1
-    while state.get("poll_command") != "answer":
-        await asyncio.sleep(0.05)
-
-
-@app.websocket("/polls")
-async def control_polls(websocket: WebSocket) -> None:
-    await websocket.accept()
-    async for command in websocket.iter_text():
-        state["poll_command"] = command
-        await websocket.send_json(state.get("poll_count", 0))
-
-
-@app.websocket("/feed")
-async def relay_feed(websocket: WebSocket) -> None:
-    await websocket.accept()
-    process = await asyncio.create_subprocess_exec("cat", stdin=PIPE, stdout=PIPE)
-    assert process.stdout
-    async for line in process.stdout:
-        await websocket.send_bytes(line)
-
-
-@app.websocket("/news")
-async def relay_news(websocket: WebSocket, url: str) -> None:
-    await websocket.accept()
-    async with redis.from_url(url).pubsub() as pubsub:
-        await pubsub.subscribe("news")
-        async for message in pubsub.listen():
-            await websocket.send_text(message["type"])
-
-
-async def send_ticks(websocket: WebSocket) -> None:
-    tick = 0
-    while True:
-        tick += 1
-        await websocket.send_text(str(tick))
-        await asyncio.sleep(3600)
-
-
-@app.websocket("/ticks")
-async def start_ticks(websocket: WebSocket) -> None:
-    await websocket.accept()
-    task = asyncio.create_task(send_ticks(websocket))
-    await websocket.receive()
-    task.cancel()
-
-
-@app.websocket("/")
-async def run_commands(websocket: WebSocket) -> None:
-    await websocket.accept()
-    members.append(websocket)
-    message_count = 0
-    try:
-        async for text in websocket.iter_text():
-            if text == "hang":
-                await asyncio.Event().wait()
-            elif text == "slow":
-                await asyncio.sleep(1.5)
-            elif text == "count":
-                message_count += 1
-            elif text == "lock connection":
-                websocket.state.lock = threading.Lock()
-            elif text == "lock service":
-                state["lock"] = threading.Lock()
-            elif text == "delay snapshot":
-                state["snapshot_delay_s"] = 7
-            elif text == "block loop":
-                asyncio.get_running_loop().call_later(0.01, time.sleep, 3600)
-            elif text == "flood":
-                # The newest member does not read.
-                for _ in range(1000):
-                    await members[-1].send_bytes(bytes(65536))
-            await websocket.send_json(
-                {"pid": os.getpid(), "departure_count": state["departure_count"]}
-            )
-    finally:
-        members.remove(websocket)
-        state["departure_count"] += 1
-
-
-class SlowHooks(asgi.Hooks):
     def snapshot(self) -> bytes:
-        time.sleep(state.get("snapshot_delay_s", 0))
-        return b""
+        time.sleep(self.state.get("snapshot_delay_s", 0))
+        return pickle.dumps(self.state)
+
+    def restore(self, snapshot: bytes) -> None:
+        self.state = pickle.loads(snapshot)
+
+    async def handle_http_request(self, stream: int, request: HttpRequest, body: bytes) -> None:
+        if request["path"] == "/events":
+            self.context.start_response(stream, 200)
+            self.context.send(stream, "data: first\n\n")
+            hold = self.holds[stream] = self.context.hold("the request GET '/events'")
+            hold.interrupt = lambda: self.context.interrupt(stream)
+            return
+        self.state["poll_count"] += 1
+        await self.context.wait_restartable(stream, self.has_answer.wait())
+        self.context.respond(stream, 200)
+
+    async def handle_message(self, stream: int, message: Message) -> None:
+        if message == "hang":
+            await asyncio.Event().wait()
+        elif message == "lock service":
+            self.state["lock"] = threading.Lock()
+        elif message == "delay snapshot":
+            self.state["snapshot_delay_s"] = 7
+        elif message == "block loop":
+            asyncio.get_running_loop().call_later(0.01, time.sleep, 3600)
+        elif message == "answer":
+            self.has_answer.set()
+        elif isinstance(message, str) and message.startswith("redis://"):
+            self.pubsub = redis.from_url(message).pubsub()
+            await self.pubsub.subscribe("news")
+        reply = {"pid": os.getpid(), "departure_count": self.state["departure_count"]}
+        self.context.send(
+            stream, json.dumps(self.state["poll_count"] if message == "count" else reply)
+        )
+
+    def handle_http_close(self, stream: int, reason: CloseReason) -> None:
+        if hold := self.holds.pop(stream, None):
+            hold.release()
+
+    def handle_close(self, stream: int, reason: CloseReason) -> None:
+        self.state["departure_count"] += 1
 
 
 if __name__ == "__main__":
-    asgi.run(app, state=state, hooks=SlowHooks())
+    splice_sdk.run(BlockingService)

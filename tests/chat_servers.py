@@ -91,11 +91,16 @@ def enable_restarts_ahead(fastapi_command: list[str]) -> list[str]:
     return [interpreter, str(variant)]
 
 
-def create_chat_service(cluster: Cluster, name: str, client_kind: str, command: list[str]) -> str:
-    """Return the service's public address."""
+def create_chat_service(
+    cluster: Cluster, name: str, client_kind: str, command: list[str], is_declared: bool = False
+) -> str:
+    """Return the service's public address. With `is_declared`, no move carries a process image."""
     scheme = "tcp" if client_kind == "tcp" else "ws"
-    ports = cluster.create_service(name, scheme, command=wrap_in_sidecar(command))
-    return f"{cluster.gateways[0].public_ip}:{ports[scheme]}"
+    port = cluster.allocate_port()
+    options = [f"--listen={scheme}://0.0.0.0:{port}"]
+    options += ["--env=SPLICE_NAMESPACES=off"] if is_declared else []
+    cluster.run_command("service", "create", name, *options, "--", *wrap_in_sidecar(command))
+    return f"{cluster.gateways[0].public_ip}:{port}"
 
 
 @contextlib.contextmanager

@@ -16,7 +16,7 @@ from chat_servers import (
 from cluster import Cluster, wait_until
 from sidecar_commands import SDK_DIRECTORY, run_conformance_suite
 
-MOVE_COUNT = 100
+MOVE_COUNTS = {"declared": 100, "image": 20}
 MAX_CHANGED_LINE_COUNT = 15
 TRAFFIC = {"clientCount": 6, "roomSize": 3, "senderCount": 5, "windowSize": 2, "hasVisitors": True}
 
@@ -38,9 +38,14 @@ def install_server_without_state(project: Project) -> list[str]:
 
 
 def move_under_traffic(
-    cluster: Cluster, name: str, client_kind: str, command: list[str], move_count: int
+    cluster: Cluster,
+    name: str,
+    client_kind: str,
+    command: list[str],
+    move_count: int,
+    is_declared: bool,
 ) -> None:
-    address = create_chat_service(cluster, name, client_kind, command)
+    address = create_chat_service(cluster, name, client_kind, command, is_declared)
     with run_chat_clients(client_kind, address, TRAFFIC) as read_report:
         for _ in range(move_count):
             cluster.run_command("move", name, "--max-attempts=1")
@@ -82,16 +87,20 @@ def test_conformance_suite_finds_state_that_does_not_move(project: Project) -> N
 
 
 @for_each_framework
+@pytest.mark.parametrize("kind", MOVE_COUNTS)
 def test_stock_clients_stay_exact_through_moves(
-    cluster: Cluster, project: Project, framework: Framework
+    cluster: Cluster, project: Project, framework: Framework, kind: str
 ) -> None:
     command = project.install_program(framework.movable_source)
-    move_under_traffic(cluster, framework.name, framework.client_kind, command, MOVE_COUNT)
+    name, is_declared = f"{framework.name}-{kind}", kind == "declared"
+    move_under_traffic(
+        cluster, name, framework.client_kind, command, MOVE_COUNTS[kind], is_declared
+    )
 
 
 def test_endpoints_that_restart_ahead_stay_exact(cluster: Cluster, project: Project) -> None:
     command = enable_restarts_ahead(project.install_program("python/examples/fastapi_chat.py"))
-    move_under_traffic(cluster, "ahead", "ws", command, move_count=20)
+    move_under_traffic(cluster, "ahead", "ws", command, move_count=20, is_declared=True)
 
 
 def test_clients_find_state_that_does_not_move(cluster: Cluster, project: Project) -> None:

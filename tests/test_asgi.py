@@ -1,11 +1,15 @@
-"""Starlette applications that move after every event, in the test kit."""
+"""Starlette applications that get a rollout after every event, in the test kit."""
 
 import asyncio
 import contextlib
+import json
+import sys
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
 from typing import Any
 
+import pydantic
 import pytest
 from starlette.applications import Starlette
 from starlette.background import BackgroundTask
@@ -14,15 +18,17 @@ from starlette.responses import Response, StreamingResponse
 from starlette.routing import BaseRoute, Route, WebSocketRoute
 from starlette.websockets import WebSocket
 
+from sidecar_commands import build_python_command
 from splice_sdk import Context, Service, asgi
 from splice_sdk.testing import MoveError, ServiceTester
 
 
 def create_tester(route: BaseRoute, **options: Any) -> ServiceTester:
-    return ServiceTester(
-        lambda context: asgi.create_service(context, Starlette(routes=[route], **options)),
-        compares_output=False,
-    )
+    def create_service(context: Context) -> Awaitable[Service]:
+        app = Starlette(routes=[route], **options)
+        return asgi.create_service(context, app, allows_rollouts=True)
+
+    return ServiceTester(create_service, compares_output=False)
 
 
 def serve_endpoint(endpoint: Callable[[WebSocket], Awaitable[None]]) -> ServiceTester:
@@ -73,18 +79,29 @@ def test_endpoint_decides_the_upgrade() -> None:
         assert [tester.connect_websocket(path).status for path in paths] == [403, 401, 500]
 
 
-def test_endpoint_that_only_sends_moves() -> None:
+def test_endpoint_that_only_sends_restarts_between_its_steps() -> None:
     async def send_counts(websocket: WebSocket) -> None:
         await websocket.accept()
         while True:
+            await asgi.wait_restartable(asyncio.sleep(0))
             websocket.state.count = getattr(websocket.state, "count", 0) + 1
+            await asyncio.sleep(0.02)
             await websocket.send_text(str(websocket.state.count))
-            await asyncio.sleep(3600)
+            await asgi.wait_restartable(asyncio.sleep(3600))
 
     with serve_endpoint(send_counts) as tester:
         client = tester.connect_websocket()
         tester.send_message(client, "unread")
-    assert client.messages == ["1", "2", "3", "4"]
+    assert client.messages == ["1", "2", "3"]
+
+
+def test_endpoint_that_never_waits_for_input_refuses_the_rollout() -> None:
+    async def wait_forever(websocket: WebSocket) -> None:
+        await websocket.accept()
+        await asyncio.Event().wait()
+
+    with serve_endpoint(wait_forever) as tester, pytest.raises(MoveError, match="wait_restartable"):
+        tester.connect_websocket()
 
 
 def test_state_that_cannot_be_pickled_aborts_the_move() -> None:
@@ -118,7 +135,7 @@ def test_move_repeats_a_long_poll_and_is_refused_for_an_endless_response() -> No
         await asyncio.sleep(3600)
 
     async def poll_events(request: Request) -> Response:
-        await asyncio.sleep(delays_s.pop())
+        await asgi.wait_restartable(asyncio.sleep(delays_s.pop()))
         return StreamingResponse(generate_events())
 
     with create_tester(Route("/", poll_events)) as tester:
@@ -140,25 +157,14 @@ def test_endpoint_can_restart_ahead_of_the_pause() -> None:
 
     app = Starlette(routes=[WebSocketRoute("/", echo_messages)])
     with ServiceTester(
-        lambda context: asgi.create_service(context, app, restarts_ahead=True),
+        lambda context: asgi.create_service(
+            context, app, allows_rollouts=True, restarts_ahead=True
+        ),
         compares_output=False,
     ) as tester:
         client = tester.connect_websocket()
         tester.send_message(client, "a")
     assert (client.messages, active_states) == (["a"], [True, False, False, False])
-
-
-def test_move_is_refused_if_a_restart_would_ask_for_the_login_again() -> None:
-    async def greet_by_name(websocket: WebSocket) -> None:
-        await websocket.accept()
-        name = await websocket.receive_text()
-        async for _ in websocket.iter_text():
-            await websocket.send_text(name)
-
-    with serve_endpoint(greet_by_name) as tester:
-        client = tester.connect_websocket()
-        with pytest.raises(MoveError, match=r"waits at test_asgi.py:\d+, but at test_asgi.py:\d+"):
-            tester.send_message(client, "name")
 
 
 def test_move_is_refused_if_a_restart_would_close_the_connection() -> None:
@@ -171,36 +177,21 @@ def test_move_is_refused_if_a_restart_would_close_the_connection() -> None:
         tester.connect_websocket()
 
 
-@pytest.mark.parametrize("is_task", [True, False], ids=["task", "callback"])
-def test_short_delays_are_awaited_and_long_ones_refuse_the_move(is_task: bool) -> None:
-    async def send_reminders(websocket: WebSocket) -> None:
-        def remind_client() -> None:
-            asgi.get_context().send(1, "reminder")
-
-        async def remind_later(delay_s: float) -> None:
-            await asyncio.sleep(delay_s)
-            remind_client()
-
+def test_restart_that_does_not_reach_receive_aborts_the_rollout() -> None:
+    async def hang_in_restart(websocket: WebSocket) -> None:
         await websocket.accept()
-        async for text in websocket.iter_text():
-            if is_task:
-                websocket.scope["task"] = asyncio.create_task(remind_later(float(text)))
-            else:
-                asyncio.get_running_loop().call_later(float(text), remind_client)
+        await asyncio.sleep(3600 if asgi.is_recovered(websocket) else 0)
+        await websocket.receive()
 
-    with serve_endpoint(send_reminders) as tester:
-        client = tester.connect_websocket()
-        tester.send_message(client, "0.2")
-        assert client.messages == ["reminder"]
-        with pytest.raises(MoveError, match=r"remind_\w+ is unfinished, and no restart"):
-            tester.send_message(client, "3600")
+    with serve_endpoint(hang_in_restart) as tester, pytest.raises(MoveError, match="not called"):
+        tester.connect_websocket()
 
 
 def test_task_that_each_restart_creates_moves_once_its_queue_is_empty() -> None:
     async def echo_through_queue(websocket: WebSocket) -> None:
         async def send_queued() -> None:
             while True:
-                text = await queue.get()
+                text = await asgi.wait_restartable(queue.get())
                 await asyncio.sleep(0.2)
                 await websocket.send_text(text)
 
@@ -298,10 +289,176 @@ def test_hooks_move_a_snapshot_and_parts() -> None:
     def create_board_service(context: Context) -> Awaitable[Service]:
         board = Board()
         app = Starlette(routes=[WebSocketRoute("/", board.edit_board)])
-        return asgi.create_service(context, app, hooks=board)
+        return asgi.create_service(context, app, allows_rollouts=True, hooks=board)
 
     with ServiceTester(create_board_service) as tester:
         client = tester.connect_websocket()
         tester.send_message(client, b"a")
         tester.send_message(client, b"b")
     assert client.messages == [b"a!", b"ab!!"]
+
+
+def test_lifespan_loop_with_a_restartable_wait_runs_only_in_the_holder() -> None:
+    payouts: list[int] = []
+
+    def create_service(context: Context) -> Awaitable[Service]:
+        state = {"round": 0}
+
+        async def pay_rounds() -> None:
+            while True:
+                await asgi.wait_restartable(asyncio.sleep(0.001))
+                state["round"] += 1
+                await asyncio.sleep(0.001)
+                payouts.append(state["round"])
+
+        @contextlib.asynccontextmanager
+        async def run_lifespan(app: Starlette) -> AsyncIterator[None]:
+            task = asyncio.create_task(pay_rounds())
+            await asyncio.sleep(0.02)
+            yield
+            await asyncio.sleep(0.02)
+            task.cancel()
+
+        app = Starlette(routes=[Route("/", wait_briefly)], lifespan=run_lifespan)
+        return asgi.create_service(context, app, allows_rollouts=True, state=state)
+
+    async def wait_briefly(request: Request) -> Response:
+        await asyncio.sleep(0.02)
+        return Response()
+
+    with ServiceTester(create_service, compares_output=False) as tester:
+        for _ in range(3):
+            tester.send_request("GET", "/")
+        assert payouts == list(range(1, max(len(payouts), 3) + 1))
+
+
+def test_timeout_after_the_snapshot_does_not_unwind_an_endpoint(tmp_path: Path) -> None:
+    (script := tmp_path / "service.py").write_text(TIMEOUT_SOURCE)
+    with ServiceTester([sys.executable, str(script)], compares_output=False) as tester:
+        tester.send_message(client := tester.connect_websocket(), "a")
+    assert (client.messages, script.exists()) == (["a"], True)
+
+
+TIMEOUT_SOURCE = f"""
+import asyncio, os, sys
+sys.path[:0] = {sys.path}
+from splice_sdk import asgi
+
+timeouts = []
+
+async def app(scope, receive, send):
+    await receive()
+    if scope["type"] == "lifespan":
+        await send({{"type": "lifespan.startup.complete"}})
+        await receive()
+        for timeout in timeouts:
+            timeout.reschedule(0)
+        await asyncio.sleep(0.05)
+        await send({{"type": "lifespan.shutdown.failed"}})
+        return
+    await send({{"type": "websocket.accept"}})
+    try:
+        async with asyncio.timeout(None) as timeout:
+            timeouts.append(timeout)
+            while True:
+                await send(await receive() | {{"type": "websocket.send"}})
+    finally:
+        os.remove(__file__)
+
+asgi.run(app, allows_rollouts=True)
+"""
+
+
+class Table(dict[str, Any]):
+    count = 0
+
+
+class Model(pydantic.BaseModel):
+    _count: int = 0
+
+
+class Game:
+    __slots__ = ("__dict__", "count")
+
+
+def run_steps(create_state: Callable[[], Any], run_step: Callable[[Any], object]) -> list[object]:
+    """Return two results of `run_step`, with rollouts between them."""
+
+    def create_service(context: Context) -> Awaitable[Service]:
+        async def send_results(websocket: WebSocket) -> None:
+            await websocket.accept()
+            async for _ in websocket.iter_text():
+                await websocket.send_json(run_step(state))
+
+        app, state = Starlette(routes=[WebSocketRoute("/", send_results)]), create_state()
+        return asgi.create_service(context, app, allows_rollouts=True, state=state)
+
+    with ServiceTester(create_service) as tester:
+        client = tester.connect_websocket()
+        for _ in range(2):
+            tester.send_message(client, "step")
+    return [json.loads(it) for it in client.messages]
+
+
+@pytest.mark.parametrize(
+    ("state_class", "name"), [(Table, "count"), (Model, "_count"), (Game, "count")]
+)
+def test_attribute_outside_the_items_is_declared(state_class: type, name: str) -> None:
+    def increment_count(state: object) -> int:
+        setattr(state, name, count := getattr(state, name, 0) + 1)
+        return count
+
+    assert run_steps(state_class, increment_count) == [1, 2]
+
+
+def test_reference_to_the_state_stays_a_reference() -> None:
+    assert run_steps(dict, lambda it: it.setdefault("players", [it])[0] is it) == [True, True]
+
+
+def test_deeply_nested_json_is_transferred() -> None:
+    def store_message(state: dict[str, object]) -> int:
+        return len(json.dumps(state.setdefault("message", json.loads("[" * 600 + "]" * 600))))
+
+    assert run_steps(dict, store_message) == [1200, 1200]
+
+
+@pytest.mark.parametrize(
+    ("revision", "expected"),
+    [("first", "'first 2 2 1'.* never moved sent .*'first 2 2 2'"), ("undeclared", "add allows_r")],
+)
+def test_kit_shows_a_reset_variable_and_a_missing_option(revision: str, expected: str) -> None:
+    command = [*build_python_command(Path(__file__).with_name("transfers_service.py")), revision]
+
+    def send_messages() -> None:
+        with ServiceTester(command) as tester:
+            client = tester.connect_websocket()
+            for _ in range(2):
+                tester.send_message(client, "count")
+
+    with pytest.raises(MoveError, match=expected):
+        send_messages()
+
+
+def test_wait_of_another_task_does_not_end_a_handler() -> None:
+    tasks, steps = [], []
+
+    async def run_steps() -> None:
+        steps.append("start")
+        tasks.append(asyncio.create_task(asgi.wait_restartable(asyncio.sleep(3600))))
+        await asyncio.sleep(0.1)
+        steps.append("end")
+
+    async def handle_post(request: Request) -> Response:
+        await run_steps()
+        return Response()
+
+    async def handle_messages(websocket: WebSocket) -> None:
+        await websocket.accept()
+        while await asyncio.wait_for(websocket.receive_text(), 3600):
+            await run_steps()
+
+    with create_tester(Route("/", handle_post, methods=["POST"])) as tester:
+        tester.send_request("POST", "/")
+    with serve_endpoint(handle_messages) as tester:
+        tester.send_message(tester.connect_websocket(), "a")
+    assert steps == ["start", "end"] * 2

@@ -174,7 +174,7 @@ def test_repeated_long_poll_gets_the_message_of_the_pause(url: str) -> None:
     async def wait_for_job(_: Request) -> Response:
         pubsub = await subscribe_channel(url, "job")
         is_subscribed.set()
-        messages.put_nowait(await read_message(pubsub))
+        messages.put_nowait(await asgi.wait_restartable(read_message(pubsub)))
         return Response()
 
     def create_service(context: Context) -> Any:

@@ -54,7 +54,7 @@ def build_test_command(name: str) -> list[str]:
 
 UNMODIFIED_SERVER = [sys.executable, "-m", "http.server", "--bind=127.0.0.1", "{port}"]
 REFUSED_COMMANDS = {
-    "adapter": build_test_command("blocking_service.py"),
+    "adapter": build_test_command("transfers_service.py"),
     "version-3": build_test_command("version_3_service.py"),
     "unmodified": wrap_in_sidecar(UNMODIFIED_SERVER, "--forward=127.0.0.1:0"),
 }

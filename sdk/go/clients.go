@@ -242,8 +242,8 @@ func (i *instance) callHandler(event frame.Frame) error {
 	case frame.Close:
 		return callWithJSON(service.HandleClose, stream, payload)
 	case frame.Writable:
-		if len(payload) > 0 && i.handleOutputStop != nil {
-			i.handleOutputStop(stream)
+		if len(payload) > 0 && i.adapter != nil {
+			i.adapter.handleOutputStop(stream)
 		}
 		return callWithID(service.HandleWritable, stream)
 	case frame.StreamStatus:

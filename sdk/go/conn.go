@@ -8,12 +8,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
-
-	"splice/internal/goroutines"
 )
 
 const (
@@ -23,50 +20,40 @@ const (
 	// The sidecar is asked to confirm this much output, and Write waits at the limit.
 	confirmationBytes     = 64 << 10
 	unconfirmedLimitBytes = 256 << 10
-	// No confirmation arrives in a move's pause, so the work that the pause waits for gets more.
-	pauseLimitBytes  = 2 << 20
-	trackedReadCount = 8
+	// No confirmation arrives in a rollout's pause, so the work that the pause waits for gets more.
+	pauseLimitBytes = 2 << 20
 )
 
 // Conn is a connection of a [ConnServer]. It implements [net.Conn].
 //
-// Once the service has moved away or stopped, the methods block forever, so that no
+// Once another program has the service, or it has stopped, the methods block forever, so that no
 // handler cleans up after a client that is still connected.
 type Conn[ConnState any] struct {
-	// State moves with the connection.
+	// State continues in a rollout.
 	State ConnState
-	// IsRecovered is true if the connection was opened in an earlier process.
+	// IsRecovered is true if the connection was opened before a rollout.
 	IsRecovered bool
 
 	table  *connTable[ConnState]
 	wakeup chan struct{}
-	// recordsSetup is set for the service's first connection.
-	recordsSetup bool
 	// writeMutex keeps the pieces of one Write together.
-	writeMutex               sync.Mutex
-	hasRead, hasTrackedSites atomic.Bool
-	// labelsAddress identifies the handler and the goroutines that it has started.
-	labelsAddress atomic.Uintptr
+	writeMutex sync.Mutex
 
 	// The service lock guards the other fields.
 	record connRecord
 	// readableBytes is the length of the complete requests at the start of the input.
 	readableBytes int
-	// isBusy means that the connection holds the move, because its handler is not blocked in Read.
+	// requestLengths has the unread length of each, and isInsideRequest means that the first is partly read.
+	requestLengths  []int
+	isInsideRequest bool
+	// isBusy means that the connection holds the snapshot, because its handler is not blocked in Read.
 	isBusy        bool
-	isPaused      bool
 	readDeadline  time.Time
 	deadlineTimer *time.Timer
 	hold          hold
-	// isInterrupted means that a forced move has reset the connection.
-	isInterrupted bool
-	// hasUnsolicitedOutput means that a Write has come while no handler was busy.
-	hasUnsolicitedOutput bool
-	// readSites identifies the call stacks of the first reads.
-	readSites map[[8]uintptr]bool
-
-	writeDeadline   time.Time
-	isOutputStopped bool
+	writeDeadline time.Time
+	// hasCalledClose is set by the application's Close.
+	hasCalledClose bool
 	// unconfirmedBytes may still be in the sidecar's backlog. A Writable event will confirm
 	// requestedBytes of them.
 	unconfirmedBytes, requestedBytes int
@@ -80,66 +67,50 @@ type connRecord struct {
 	Input      []byte
 	IsFinished bool
 	IsClosed   bool
-	// Sequence orders the restarts of the handlers.
-	Sequence  uint64
-	ReadCount int
+	// IsReset means that the close was not clean.
+	IsReset        bool
+	IsOutputClosed bool
+	IsPaused       bool
 }
 
+// Read returns bytes of one complete request, so a buffered reader never holds a further one.
 func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
-	// The first Read is tracked at its end, which keeps that cost out of a move's pause.
-	isFirst := !c.hasRead.Swap(true)
-	if !isFirst {
-		c.trackReadSite()
-	} else if c.recordsSetup {
-		c.recordSetupGoroutines()
-	}
-	for hasWaited := false; ; hasWaited = true {
+	for hasWaited := false; len(buffer) > 0; hasWaited = true {
 		mustWait := false
 		err = c.callService(func() error {
 			mustWait = !c.isReadable()
 			c.setBusy(!mustWait)
-			if c.readableBytes == 0 {
+			if mustWait || c.readableBytes == 0 || hasExpired(c.readDeadline) {
 				return c.getReadError()
 			}
 			if holds := c.table.context.instance.holds; c.isBusy && !hasWaited {
 				holds[&c.hold] = time.Now() // Each request is new work.
 			}
-			byteCount = copy(buffer, c.record.Input[:c.readableBytes])
+			byteCount = copy(buffer, c.record.Input[:c.requestLengths[0]])
 			c.record.Input = c.record.Input[byteCount:]
 			c.readableBytes -= byteCount
+			c.requestLengths[0] -= byteCount
+			if c.isInsideRequest = c.requestLengths[0] > 0; !c.isInsideRequest {
+				c.requestLengths = c.requestLengths[1:]
+			}
 			return c.updatePause()
 		})
 		if !mustWait {
-			if isFirst {
-				c.trackReadSite()
-			}
-			return byteCount, err
+			break
 		}
 		<-c.wakeup
 	}
+	return byteCount, err
 }
 
-// trackReadSite finds when the handler has registered the connection: before its first Read, or
-// after a login, which reads from another place in the code than the later requests.
-func (c *Conn[_]) trackReadSite() {
-	if c.hasTrackedSites.Load() {
-		return
-	}
-	var site [8]uintptr
-	runtime.Callers(3, site[:])
+// Hold delays a rollout's snapshot until release is called, which any goroutine may do. Call it
+// before passing work to another goroutine. It returns only in the process that holds the service.
+func (c *Conn[_]) Hold() (release func()) {
 	c.callService(func() error {
-		if c.readSites == nil {
-			c.readSites = map[[8]uintptr]bool{}
-		} else if !c.readSites[site] && c.record.ReadCount < trackedReadCount {
-			c.table.lastSequence++
-			c.record.Sequence = c.table.lastSequence
-		}
-		if c.readSites[site] = true; len(c.readSites) > 1 || !c.IsRecovered {
-			c.record.ReadCount++
-		}
-		c.hasTrackedSites.Store(c.record.ReadCount >= trackedReadCount)
+		release = c.table.context.Hold()
 		return nil
 	})
+	return release
 }
 
 // Write waits while the client is behind.
@@ -147,7 +118,6 @@ func (c *Conn[_]) Write(data []byte) (byteCount int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	err = c.callService(func() error {
-		c.hasUnsolicitedOutput = c.hasUnsolicitedOutput || c.table.busyCount == 0
 		for isFirst := true; isFirst || byteCount < len(data); isFirst = false {
 			if err := c.waitForSpace(); err != nil {
 				return err
@@ -177,17 +147,17 @@ func (c *Conn[_]) waitForSpace() error {
 		}
 		switch {
 		case c.record.IsClosed:
-			return net.ErrClosed
-		case c.isOutputStopped:
+			return c.getCloseError()
+		case c.record.IsOutputClosed:
 			return io.ErrClosedPipe
 		case i.phase == stopped:
 			return ErrNotActive
-		case !deadline.IsZero() && !time.Now().Before(deadline):
+		case hasExpired(deadline):
 			return os.ErrDeadlineExceeded
 		case c.unconfirmedBytes < limitBytes:
 			return nil
 		}
-		h := &hold{"a write to the slow client of stream", uint64(c.record.Stream), c.interruptHandler, true}
+		h := &hold{cause: "a write to the slow client of stream", id: uint64(c.record.Stream), blocksOthers: true}
 		i.acquireHold(h)
 		unconfirmedBytes, wasPausing := c.unconfirmedBytes, limitBytes == pauseLimitBytes
 		timeout := time.Until(deadline)
@@ -216,16 +186,23 @@ func (c *Conn[_]) handleWritable() error {
 	return c.requestConfirmation()
 }
 
-// interruptHandler resets the connection for a forced move. Its handler sees that as a close.
-func (c *Conn[_]) interruptHandler() {
-	c.table.context.Interrupt(c.record.Stream)
-	c.isInterrupted, c.record.IsClosed = true, true
-	c.closeStream()
-}
-
 // Close closes the connection after its output.
 func (c *Conn[_]) Close() error {
-	return c.callService(c.closeStream)
+	return c.callService(func() error {
+		if c.hasCalledClose {
+			return net.ErrClosed
+		}
+		c.hasCalledClose = true
+		return c.closeStream()
+	})
+}
+
+// CloseWrite half-closes the connection after its output. Input still arrives.
+func (c *Conn[_]) CloseWrite() error {
+	return c.callService(func() error {
+		c.record.IsOutputClosed = true
+		return c.table.context.Finish(c.record.Stream)
+	})
 }
 
 // LocalAddr returns the public address that the client has connected to.
@@ -240,7 +217,7 @@ func (c *Conn[_]) SetDeadline(deadline time.Time) error {
 	return c.SetReadDeadline(deadline)
 }
 
-// SetWriteDeadline sets a deadline for this process. It does not move.
+// SetWriteDeadline sets a deadline, which a rollout does not keep.
 func (c *Conn[_]) SetWriteDeadline(deadline time.Time) error {
 	return c.callService(func() error {
 		c.writeDeadline = deadline
@@ -249,7 +226,7 @@ func (c *Conn[_]) SetWriteDeadline(deadline time.Time) error {
 	})
 }
 
-// SetReadDeadline sets a deadline for this process. It does not move.
+// SetReadDeadline sets a deadline, which a rollout does not keep.
 func (c *Conn[_]) SetReadDeadline(deadline time.Time) error {
 	return c.callService(func() error {
 		c.readDeadline = deadline
@@ -275,8 +252,7 @@ func (c *Conn[_]) callService(function func() error) error {
 
 func (c *Conn[_]) startHandler() {
 	c.setBusy(true)
-	c.table.workers.startFunction(func() {
-		c.labelsAddress.Store(goroutines.SetStream(uint64(c.record.Stream)))
+	go func() {
 		err := catchPanic(func() error {
 			c.table.server.Handle(c)
 			return nil
@@ -288,16 +264,15 @@ func (c *Conn[_]) startHandler() {
 			}
 			c.setBusy(false)
 			delete(c.table.conns, c.record.Stream)
-			c.table.context.MarkDirty(connCountPart)
 			return c.closeStream()
 		})
-	})
+	}()
 }
 
 func (c *Conn[_]) closeStream() error {
 	wasClosed := c.record.IsClosed
-	c.record.Input, c.readableBytes = nil, 0
-	c.record.IsClosed, c.record.IsFinished = true, false
+	c.record.Input, c.readableBytes, c.requestLengths = nil, 0, nil
+	c.record.IsClosed, c.record.IsFinished, c.record.IsReset = true, false, false
 	c.wakeReader()
 	if wasClosed {
 		return nil
@@ -323,6 +298,7 @@ func (c *Conn[_]) handleInput() error {
 			break
 		}
 		c.readableBytes += requestBytes
+		c.requestLengths = append(c.requestLengths, requestBytes)
 	}
 	c.wakeReader()
 	return c.updatePause()
@@ -343,29 +319,41 @@ func (c *Conn[_]) wakeReader() {
 	}
 }
 
+// isReadable leaves whole requests to the snapshot, so that a long input does not delay that.
 func (c *Conn[_]) isReadable() bool {
-	return c.readableBytes > 0 || c.getReadError() != nil
+	i := c.table.context.instance
+	isWithheld := i.isActivating || i.move != nil && i.move.suspendsQueues
+	return c.readableBytes > 0 && (c.isInsideRequest || !isWithheld) || c.getReadError() != nil
 }
 
 func (c *Conn[_]) getReadError() error {
 	switch {
+	case hasExpired(c.readDeadline) && !c.hasCalledClose:
+		return os.ErrDeadlineExceeded
 	case c.record.IsFinished:
 		return io.EOF
 	case c.record.IsClosed:
-		return net.ErrClosed
-	case !c.readDeadline.IsZero() && !time.Now().Before(c.readDeadline):
-		return os.ErrDeadlineExceeded
+		return c.getCloseError()
 	}
 	return nil
 }
 
+func (c *Conn[_]) getCloseError() error {
+	if c.record.IsReset {
+		return syscall.ECONNRESET
+	}
+	return net.ErrClosed
+}
+
+func hasExpired(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
+
 func (c *Conn[_]) updatePause() error {
 	switch {
-	case !c.isPaused && c.readableBytes >= pauseThresholdBytes:
-		c.isPaused = true
+	case !c.record.IsPaused && c.readableBytes >= pauseThresholdBytes:
+		c.record.IsPaused = true
 		return c.table.context.PauseReading(c.record.Stream)
-	case c.isPaused && c.readableBytes == 0:
-		c.isPaused = false
+	case c.record.IsPaused && c.readableBytes == 0:
+		c.record.IsPaused = false
 		return c.table.context.ResumeReading(c.record.Stream)
 	}
 	return nil

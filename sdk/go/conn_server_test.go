@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -18,9 +19,10 @@ func startLineServer(t *testing.T, handle func(conn *splice.Conn[int], remaining
 	return splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
 		state := struct{ RemainingCount int }{RemainingCount: 2}
 		return splice.ConnServer[int]{
-			Handle: func(conn *splice.Conn[int]) { handle(conn, &state.RemainingCount) },
-			Split:  bufio.ScanLines,
-			State:  &state,
+			Handle:         func(conn *splice.Conn[int]) { handle(conn, &state.RemainingCount) },
+			Split:          bufio.ScanLines,
+			State:          &state,
+			AllowsRollouts: true,
 		}.CreateService(context)
 	})
 }
@@ -70,11 +72,11 @@ func TestReadDeadlineExpires(t *testing.T) {
 	}
 }
 
-func TestHandlersRestartInTheOrderOfTheirLogins(t *testing.T) {
+func TestHandlersRestartInTheOrderOfTheirOpens(t *testing.T) {
 	tester := splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
 		var mutex sync.Mutex
 		seats := ""
-		return splice.ConnServer[string]{Split: bufio.ScanLines, Handle: func(conn *splice.Conn[string]) {
+		return splice.ConnServer[string]{AllowsRollouts: true, Split: bufio.ScanLines, Handle: func(conn *splice.Conn[string]) {
 			lines := bufio.NewScanner(conn)
 			if conn.State == "" && lines.Scan() {
 				conn.State = lines.Text()
@@ -89,16 +91,87 @@ func TestHandlersRestartInTheOrderOfTheirLogins(t *testing.T) {
 			}
 		}}.CreateService(context)
 	})
-	var clients []*splicetest.Client
-	for range "abcdef" {
-		clients = append(clients, tester.OpenStream(nil))
-	}
+	var client *splicetest.Client
 	for _, name := range "dbface" {
-		tester.SendData(clients[name-'a'], []byte{byte(name), '\n'})
+		client = tester.OpenStream(nil)
+		tester.SendData(client, []byte{byte(name), '\n'})
 	}
-	tester.SendData(clients[0], []byte("\n"))
-	if actual := fmt.Sprint(clients[0].TakeMessages()); actual != "[dbface]" {
+	tester.SendData(client, []byte("\n"))
+	if actual := fmt.Sprint(client.TakeMessages()); actual != "[dbface]" {
 		t.Fatal(actual)
+	}
+}
+
+func TestRolloutWaitsForTheHoldOfAnotherGoroutine(t *testing.T) {
+	tester := startLineServer(t, func(conn *splice.Conn[int], _ *int) {
+		for lines := bufio.NewScanner(conn); lines.Scan(); {
+			go func(line string, release func()) {
+				defer release()
+				time.Sleep(20 * time.Millisecond)
+				fmt.Fprint(conn, line)
+			}(lines.Text(), conn.Hold())
+		}
+	})
+	client := tester.OpenStream(nil)
+	tester.SendData(client, []byte("a\n"))
+	if actual := fmt.Sprint(client.TakeMessages()); actual != "[a]" {
+		t.Fatal(actual)
+	}
+}
+
+func TestFreezeHookMayLockTheMutexOfARunningHandler(t *testing.T) {
+	tester := splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
+		var mutex sync.Mutex
+		return splice.ConnServer[int]{
+			AllowsRollouts: true,
+			Split:          bufio.ScanLines,
+			HandleFreeze:   func() error { mutex.Lock(); return nil },
+			HandleAbort:    func() error { mutex.Unlock(); return nil },
+			Handle: func(conn *splice.Conn[int]) {
+				for lines := bufio.NewScanner(conn); lines.Scan(); {
+					mutex.Lock()
+					time.Sleep(5 * time.Millisecond)
+					fmt.Fprint(conn, lines.Text())
+					mutex.Unlock()
+				}
+			},
+		}.CreateService(context)
+	})
+	client, line := tester.OpenStream(nil), strings.Repeat("a", 4000)+"\n"
+	tester.SendData(client, []byte(strings.Repeat(line, 8)))
+	if count := len(client.TakeMessages()); count != 8 {
+		t.Fatalf("%d replies", count)
+	}
+}
+
+// failureRecorder ends the test kit's goroutine at its first failure.
+type failureRecorder struct {
+	*testing.T
+	failures chan string
+}
+
+func (r failureRecorder) Fatalf(format string, arguments ...any) {
+	r.failures <- fmt.Sprintf(format, arguments...)
+	runtime.Goexit()
+}
+
+func TestKitShowsWhatARolloutWouldResetOrRefuse(t *testing.T) {
+	for revision, expected := range map[string]string{
+		"first":      `"first 2 2 1\n"`,
+		"undeclared": "add AllowsRollouts: true",
+		"broken":     "ends if it restarts",
+	} {
+		recorder := failureRecorder{t, make(chan string, 1)}
+		go func() {
+			tester := splicetest.StartProgram(recorder, "./testdata/transfers", revision)
+			client := tester.OpenStream(nil)
+			tester.SendData(client, []byte("a\n"))
+			tester.SendData(client, []byte("b\n"))
+			recorder.failures <- "no failure"
+		}()
+		if failure := <-recorder.failures; !strings.Contains(failure, expected) {
+			t.Errorf("revision %s: %s", revision, failure)
+		}
 	}
 }
 

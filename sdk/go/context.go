@@ -101,6 +101,12 @@ func (c *Context) SendPong(stream StreamID, payload []byte) error {
 	return c.sendControlFrame(frame.SendPong, stream, payload)
 }
 
+// GetInstanceInfo describes the current holder. A move of a [ConnServer]'s process changes it.
+func (c *Context) GetInstanceInfo() InstanceInfo {
+	c.instance.checkLocked()
+	return c.instance.info
+}
+
 // IsMoveForced returns whether the current move interrupts the work that blocks it.
 func (c *Context) IsMoveForced() bool {
 	c.instance.checkLocked()

@@ -27,7 +27,7 @@ type hold struct {
 	id    uint64
 	// interrupt, if set, ends the work in a forced move.
 	interrupt func()
-	// A forced move interrupts such a hold first, because other holds may wait for it.
+	// A refusal names such a hold, because other holds may wait for it.
 	blocksOthers bool
 }
 
@@ -71,10 +71,7 @@ func (i *instance) listOldHolds(minAge time.Duration) (holds []*hold) {
 func (i *instance) waitForCurrentHolds(m *move) {
 	startTimes := map[*hold]time.Time{}
 	for h, startTime := range i.holds {
-		// Such a hold needs an event to end.
-		if !h.blocksOthers || !m.suspendsQueues {
-			startTimes[h] = startTime
-		}
+		startTimes[h] = startTime
 	}
 	for h, startTime := range startTimes {
 		i.waitWithTimeout(i.timeouts.BlockingAge.Duration()-time.Since(startTime), func() bool {
@@ -91,12 +88,11 @@ func (i *instance) interruptHolds(m *move) {
 	}
 	interrupted := map[*hold]bool{}
 	for _, step := range []struct {
-		needsOld, needsBlocksOthers bool
-		timeout                     time.Duration
-	}{{true, true, cleanupWait}, {true, false, i.timeouts.Interrupt.Duration()}, {false, true, cleanupWait}, {false, false, cleanupWait}} {
+		needsOld bool
+		timeout  time.Duration
+	}{{true, i.timeouts.Interrupt.Duration()}, {false, cleanupWait}} {
 		for h, startTime := range i.holds {
-			if interrupted[h] || step.needsOld && oldStartTimes[h] != startTime ||
-				step.needsBlocksOthers && !h.blocksOthers {
+			if interrupted[h] || step.needsOld && oldStartTimes[h] != startTime {
 				continue
 			}
 			log.Printf("a forced move interrupts %v", h)

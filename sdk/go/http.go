@@ -6,15 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"runtime"
 	"sync/atomic"
 
 	"splice/internal/frame"
-	"splice/internal/goroutines"
 )
 
 // ErrRequestEnded means that the request was answered, its client has left, or the service has
 // moved away or stopped. A handler may return it without consequence.
 var ErrRequestEnded = errors.New("the request has ended in this process")
+
+// dumpBytesPerGoroutine is the first estimate of the length of a stack trace.
+const dumpBytesPerGoroutine = 2 << 10
+
+// runnableWaitPattern skips the first trace, which is the caller's.
+var runnableWaitPattern = regexp.MustCompile(`\n\ngoroutine \d+ [^[\n]*\[(running|runnable)(.+\n)+.*\.\(\*Context\)\.WaitRestartable`)
 
 // RFC 9110, sections 5.1 and 5.5.
 var (
@@ -78,7 +84,7 @@ func (c *Context) WaitRestartable(stream StreamID, wait func(context.Context)) e
 // hasWokenRequest returns whether a restartable wait has ended but lacks the service lock. It may
 // have consumed a message, so a snapshot must not restart it.
 func (i *instance) hasWokenRequest() bool {
-	if len(i.clients.requests) > 0 && goroutines.IsAnyRunningIn(".(*Context).WaitRestartable") {
+	if len(i.clients.requests) > 0 && isAnyWaitRunnable() {
 		return true
 	}
 	for _, request := range i.clients.requests {
@@ -87,6 +93,17 @@ func (i *instance) hasWokenRequest() bool {
 		}
 	}
 	return false
+}
+
+// isAnyWaitRunnable returns whether a goroutine in WaitRestartable needs only a processor to
+// continue. Only a stack dump tells one that has been woken from one that still waits.
+func isAnyWaitRunnable() bool {
+	dump := make([]byte, dumpBytesPerGoroutine*runtime.NumGoroutine())
+	length := runtime.Stack(dump, true)
+	for ; length == len(dump); length = runtime.Stack(dump, true) {
+		dump = make([]byte, 2*length)
+	}
+	return runnableWaitPattern.Match(dump[:length])
 }
 
 // request is an HTTP request whose handler is unfinished.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 const (
 	socketVariable  = "SPLICE_SIDECAR_SOCKET"
+	tcpPrefix       = "tcp:"
 	readBufferBytes = 64 << 10
 )
 
@@ -24,7 +26,11 @@ func Serve(createService func(*Context) (Service, error)) error {
 	if path == "" {
 		return fmt.Errorf("%s is not set; run this with `splice sidecar --`", socketVariable)
 	}
-	socket, err := net.Dial("unix", path)
+	network := "unix"
+	if strings.HasPrefix(path, tcpPrefix) { // Package net sets TCP_NODELAY.
+		network, path = "tcp", path[len(tcpPrefix):]
+	}
+	socket, err := net.Dial(network, path)
 	if err != nil {
 		return err
 	}
@@ -96,12 +102,10 @@ type instance struct {
 	// move is nil unless this instance is the source of a move.
 	move         *move
 	restoreError error
-	// settleWork, if set, waits in the pause for work that has no hold.
-	settleWork func(*move) error
-	// freezesOnlyInPause keeps HandleFreeze out of Quiesce.
-	freezesOnlyInPause bool
-	// handleOutputStop, if set, learns that a QUIC client has stopped reading a stream.
-	handleOutputStop func(StreamID)
+	// adapter is set for a ConnServer, which moves as a process image.
+	adapter *adapter
+	// info is that of the last Activate or Moved event.
+	info InstanceInfo
 }
 
 func (i *instance) sendHello() {
@@ -115,7 +119,16 @@ func (i *instance) sendHello() {
 	if i.service.HandlePing != nil || i.service.HandlePong != nil {
 		flags |= frame.GetsPingsFlag
 	}
-	settings, _ := json.Marshal(i.service.Settings)
+	option := ""
+	if i.adapter != nil {
+		if flags, option = flags|frame.ImageFlag, rolloutOption; i.adapter.allowsRollouts {
+			flags |= frame.AllowsRolloutsFlag
+		}
+	}
+	settings, _ := json.Marshal(struct {
+		Settings
+		RolloutOption string `json:"rollout_option,omitempty"`
+	}{i.service.Settings, option})
 	i.output.writeFrame(frame.Hello, frame.ProtocolVersion,
 		frame.EncodeUint64(frame.ProtocolVersion), frame.EncodeUint64(flags), settings)
 }
@@ -157,6 +170,8 @@ func (i *instance) dispatchEvent(event frame.Frame) error {
 		i.setPhase(active)
 		go i.reportBlockers()
 		return i.blockEventsDuring(func() error { return i.handleActivate(event.Payload) })
+	case frame.Moved:
+		return json.Unmarshal(event.Payload, &i.info)
 	case frame.Stop:
 		return i.blockEventsDuring(func() error { return i.handleStop(event.Payload) })
 	case frame.Prepare, frame.Copy, frame.Drain, frame.Quiesce, frame.Freeze:
@@ -174,13 +189,12 @@ func (i *instance) dispatchEvent(event frame.Frame) error {
 }
 
 func (i *instance) handleActivate(payload []byte) error {
-	var info InstanceInfo
-	if err := json.Unmarshal(payload, &info); err != nil || i.service.HandleActivate == nil {
-		return err
-	}
 	i.isActivating = true
 	defer func() { i.isActivating = false }()
-	return i.service.HandleActivate(info)
+	if err := json.Unmarshal(payload, &i.info); err != nil || i.service.HandleActivate == nil {
+		return err
+	}
+	return i.service.HandleActivate(i.info)
 }
 
 func (i *instance) handleStop(payload []byte) error {

@@ -1,7 +1,7 @@
 package splice
 
 import (
-	"io"
+	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -15,6 +15,7 @@ const batchBytes = 16 << 10
 // output writes frames from a goroutine of its own, so that a full socket never stops the reader,
 // and the frames that accumulate during one write share the next.
 type output struct {
+	socket   net.Conn
 	mutex    sync.Mutex
 	changed  sync.Cond
 	pending  []byte
@@ -24,10 +25,10 @@ type output struct {
 	done    chan struct{}
 }
 
-func startOutput(socket io.Writer) *output {
-	o := &output{done: make(chan struct{})}
+func startOutput(socket net.Conn) *output {
+	o := &output{socket: socket, done: make(chan struct{})}
 	o.changed.L = &o.mutex
-	go o.writeUntilClosed(socket)
+	go o.writeUntilClosed()
 	return o
 }
 
@@ -40,7 +41,7 @@ func (o *output) writeFrame(frameType frame.Type, id uint64, pieces ...[]byte) {
 
 // flushFrames needs the service lock, and waits at most for timeout.
 func (o *output) flushFrames(timeout time.Duration) {
-	flushed := make(chan struct{})
+	flushed, deadline := make(chan struct{}), time.Now().Add(timeout)
 	o.mutex.Lock()
 	o.flushed = flushed
 	o.changed.Signal()
@@ -49,6 +50,10 @@ func (o *output) flushFrames(timeout time.Duration) {
 	case <-flushed:
 	case <-o.done:
 	case <-time.After(timeout):
+	}
+	// An exit with unread input resets a TCP socket, which discards its queued output.
+	for countUnacknowledgedBytes(o.socket) > 0 && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -60,7 +65,7 @@ func (o *output) flushAndClose() {
 	<-o.done
 }
 
-func (o *output) writeUntilClosed(socket io.Writer) {
+func (o *output) writeUntilClosed() {
 	defer close(o.done)
 	var batch []byte
 	for {
@@ -80,7 +85,7 @@ func (o *output) writeUntilClosed(socket io.Writer) {
 		o.flushed = nil
 		o.mutex.Unlock()
 		if len(batch) > 0 {
-			if _, err := socket.Write(batch); err != nil {
+			if _, err := o.socket.Write(batch); err != nil {
 				return // The reader reports the closed socket.
 			}
 		} else if flushed == nil {

@@ -4,8 +4,9 @@ The server listens on 127.0.0.1 at `$PORT` if that is set, or else uses its adap
 gets the server's `HOST:PORT` as its last argument. Both get `$REDIS_URL`, an empty Redis server.
 
 Each line of the client's output is part of the transcript. After the line `step` the client waits
-for a line of input. Under Splice, one aborted move and one move precede that input. Whatever the
-client has started before a step goes on during it.
+for a line of input. Under Splice, an aborted and a completed transfer of the declared state precede
+that input, or one move of the process image. Whatever the client has started before a step goes on
+during it.
 """
 
 import contextlib
@@ -36,6 +37,8 @@ class Program:
     client_command: list[str]
     # A pattern for the cause. If it is set, every move must be refused, and a readdress follows.
     refusal: str | None = None
+    # Without it the service has no namespaces, so that each move transfers the declared state.
+    is_image: bool = False
 
 
 class TranscriptMismatchError(AssertionError):
@@ -73,18 +76,22 @@ class MovableServer:
         wrapper = shlex.join([sys.executable, failing_restore.__file__])
         script = f'[ -e {shlex.quote(str(abort_file))} ] && exec {wrapper} "$@"; exec "$@"'
         environment = ["env", f"REDIS_URL={redis_url}"]
+        declared = [] if program.is_image else ["--env=SPLICE_NAMESPACES=off"]
         command = wrap_in_sidecar([*environment, "sh", "-c", script, "sh", *program.server_command])
-        ports = cluster.create_service(program.name, "ws", command=command)
-        self.address = f"{cluster.gateways[0].public_ip}:{ports['ws']}"
+        port = cluster.allocate_port()
+        options = [f"--listen=ws://0.0.0.0:{port}", *declared]
+        cluster.run_command("service", "create", program.name, *options, "--", *command)
+        self.address = f"{cluster.gateways[0].public_ip}:{port}"
 
     def run_step(self) -> None:
         if self.program.refusal:
             self._check_failed_move(self.program.refusal)
             self.cluster.run_command("readdress", self.program.name)
             return
-        self.abort_file.touch()
-        self._check_failed_move(failing_restore.REASON)
-        self.abort_file.unlink()
+        if not self.program.is_image:
+            self.abort_file.touch()
+            self._check_failed_move(failing_restore.REASON)
+            self.abort_file.unlink()
         self.cluster.run_command("move", self.program.name)
 
     def _check_failed_move(self, cause: str) -> None:

@@ -1,4 +1,4 @@
-"""ASGI applications on uvicorn, and under the adapter with moves and aborted moves."""
+"""ASGI applications on uvicorn, and under the adapter with moves and declared transfers."""
 
 import sys
 from pathlib import Path
@@ -14,29 +14,22 @@ def build_command(module: str, *arguments: str) -> list[str]:
     return ["env", path, sys.executable, "-m", f"differential.python.{module}", *arguments]
 
 
-def build_program(module: str, client_function: str, refusal: str | None = None) -> Program:
+def build_program(module: str, client_function: str, *arguments: str, is_image: bool) -> Program:
+    name = "-".join([module, *arguments, "image" if is_image else "declared"]).replace("_", "-")
     client_command = build_command("clients", client_function)
-    return Program(module.replace("_", "-"), build_command(module), client_command, refusal)
+    return Program(name, build_command(module, *arguments), client_command, is_image=is_image)
 
 
-def build_unmovable_program(function: str, refusal: str) -> Program:
-    server_command = build_command("fastapi_unmovable", function)
-    client_command = build_command("clients", "run_unmovable")
-    return Program(function.replace("_", "-"), server_command, client_command, refusal)
-
-
+FEEDS = ["start_thread", "start_timer", "store_messages", "number_clients"]
 PROGRAMS = [
-    build_program("fastapi_variables", "run_variables"),
-    build_program("fastapi_resources", "run_resources"),
-    build_unmovable_program("start_thread", "read_sensor"),
-    build_unmovable_program("start_library_thread", "handle_message|outside redis.asyncio"),
-    build_unmovable_program("start_protocol", "Feed"),
-    build_unmovable_program("start_timer", "run_tick"),
-    build_unmovable_program("store_messages", "variable `database`"),
-    build_unmovable_program("number_clients", "variable `client_id`"),
-    build_program("fastapi_tutorial", "run_tutorial"),
-    build_program("fastapi_redis", "run_redis_relay"),
-    build_program("socket_io", "run_socket_io", "sessions of python-socketio cannot move"),
+    build_program("fastapi_variables", "run_variables", is_image=True),
+    build_program("fastapi_resources", "run_resources", is_image=True),
+    build_program("fastapi_protocol", "run_protocol", is_image=True),
+    *(build_program("fastapi_feeds", "run_feeds", it, is_image=True) for it in FEEDS),
+    build_program("socket_io", "run_socket_io", is_image=True),
+    build_program("fastapi_tutorial", "run_tutorial", is_image=True),
+    build_program("fastapi_tutorial", "run_tutorial", is_image=False),
+    build_program("fastapi_redis", "run_redis_relay", is_image=False),
 ]
 
 

@@ -40,7 +40,14 @@ func startInstance(t TestingT, launch launcher) *instance {
 	go func() { i.result <- wait() }()
 	t.Cleanup(func() { socket.Close() })
 	socket.SetDeadline(time.Now().Add(timeout))
-	i.readAnswer(nil)
+	hello := i.readAnswer(nil).Payload
+	var settings struct {
+		RolloutOption string `json:"rollout_option"`
+	}
+	json.Unmarshal(hello[16:], &settings) // The library has encoded it.
+	if settings.RolloutOption != "" && binary.LittleEndian.Uint64(hello[8:])&frame.AllowsRolloutsFlag == 0 {
+		t.Fatalf("a rollout would be refused; add %s", settings.RolloutOption)
+	}
 	i.sendEvent(frame.Version, frame.ProtocolVersion, encodeJSON(frame.DefaultTimeouts))
 	return i
 }

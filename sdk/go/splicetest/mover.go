@@ -84,7 +84,7 @@ func (m *mover) restoreTarget(earlyParts, parts partMap, snapshot []byte) {
 func (m *mover) checkParts(copied, expected partMap) {
 	for _, parts := range []partMap{copied, expected} {
 		for key := range parts {
-			if key != frame.ExpectationPart && !reflect.DeepEqual(copied[key], expected[key]) {
+			if !reflect.DeepEqual(copied[key], expected[key]) {
 				m.t.Fatalf("part %d has changed without MarkDirty(%d)", key, key)
 			}
 		}

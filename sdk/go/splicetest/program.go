@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// StartProgram builds a main package, such as ".", and runs each instance as a process. A ConnServer
-// then has every check of a cluster's moves. Like [Start], it compares the output.
+// StartProgram builds a main package, such as ".", and runs each instance as a process. Like [Start],
+// it compares the output, in which a lost package variable then shows too.
 func StartProgram(t TestingT, packagePath string, arguments ...string) *Tester {
 	directory, err := os.MkdirTemp("", "splicetest")
 	if err != nil {

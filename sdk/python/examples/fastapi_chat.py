@@ -39,4 +39,4 @@ async def run_chat(websocket: WebSocket, name: str = "anonymous", room: str = "l
 
 
 if __name__ == "__main__":
-    asgi.run(app, state=line_counts)
+    asgi.run(app, allows_rollouts=True, state=line_counts)

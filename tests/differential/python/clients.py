@@ -174,7 +174,7 @@ async def run_resources() -> None:
         print(await send_request("POST", "/news"), [await it.read_line() for it in members])
 
 
-async def run_unmovable() -> None:
+async def run_feeds() -> None:
     first, second = [Member(await open_websocket("/")) for _ in range(2)]
     await first.websocket.close()
     async with (
@@ -188,6 +188,38 @@ async def run_unmovable() -> None:
             if index == 0:
                 await run_step()
     print("tick steps:", {later - earlier for earlier, later in itertools.pairwise(second.ticks)})
+
+
+async def run_protocol() -> None:
+    websocket = await open_websocket("/")
+    await run_step()
+    await asyncio.wait_for(await websocket.ping(b"payload"), TIMEOUT_S)
+    await websocket.pong(b"unsolicited")
+    for message in ("", b"", "x" * 100_000, ["frag", "ments"]):
+        await websocket.send(message)
+        reply = await websocket.recv()
+        print(type(reply).__name__, len(reply))
+
+    slow_reader = await open_websocket("/flood")
+    await run_step()
+    print("the sender waits:", await send_request("GET", "/flood") in range(1, 512))
+    print("flood:", sum([len(message) async for message in slow_reader]), slow_reader.close_code)
+
+    for last_message in ("close", "return", "raise", "x" * 100_001, None):
+        websocket = await open_websocket("/")
+        await websocket.send("last echo")
+        print(await websocket.recv())
+        await (websocket.send(last_message) if last_message else websocket.close(4001, "client"))
+        with contextlib.suppress(ConnectionClosed):
+            while True:
+                print(await websocket.recv())
+        # If the endpoint has not closed, uvicorn sends no Close frame, and the adapter does.
+        if last_message not in ("return", "raise"):
+            print(websocket.close_code, last_message == "close" and websocket.close_reason)
+    async with asyncio.timeout(TIMEOUT_S):
+        while not await send_request("GET", "/disconnects"):
+            await asyncio.sleep(0.05)
+    print(await send_request("GET", "/disconnects"))
 
 
 async def run_socket_io() -> None:

@@ -1,4 +1,4 @@
-"""Relays Redis channels, as in redis-py's examples. No line of it concerns moves."""
+"""Relays Redis channels, as in redis-py's examples."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ import redis.asyncio as redis
 from fastapi import FastAPI, WebSocket
 
 from differential.python.serving import serve_application
+from splice_sdk import asgi
 
 client = redis.from_url(os.environ["REDIS_URL"], decode_responses=True)
 members: set[WebSocket] = set()
@@ -69,7 +70,8 @@ async def send_feed(websocket: WebSocket, room: str) -> None:
     async with client.pubsub(ignore_subscribe_messages=True) as pubsub:
         await pubsub.subscribe(room)
         await websocket.accept()
-        async for message in pubsub.listen():
+        messages = pubsub.listen()
+        while message := await asgi.wait_restartable(anext(messages)):
             await websocket.send_text(message["data"])
 
 

@@ -1,4 +1,4 @@
-"""Has resources of its process, none of which may move or refuse a move."""
+"""Has a thread, a socket and endpoints that only send."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,6 @@ from typing import Any
 from fastapi import FastAPI, Request, WebSocket
 
 from differential.python.serving import serve_application
-from splice_sdk import asgi
 
 connection: socket.socket | None = None
 is_connected = False
@@ -66,6 +65,4 @@ async def send_news(websocket: WebSocket) -> None:
 
 
 if __name__ == "__main__":
-    if "PORT" not in os.environ:
-        asgi.run(app, local_variables=["process_ids"], ignored_feeds=["flush_metrics"])
     serve_application(app)

@@ -15,7 +15,8 @@ from fastapi import (
     status,
 )
 
-from differential.python.serving import serve_application
+from differential.python.serving import hold_snapshot, serve_application
+from splice_sdk import asgi
 
 state: dict[str, Any] = {"tick": 0, "notified": []}
 connections: list[WebSocket] = []
@@ -29,9 +30,9 @@ async def broadcast_text(text: str) -> None:
 
 async def run_ticks() -> None:
     while True:
+        await asgi.wait_restartable(asyncio.sleep(0.02))
         state["tick"] += 1
         await broadcast_text(f"tick {state['tick']}")
-        await asyncio.sleep(0.02)
 
 
 @contextlib.asynccontextmanager
@@ -57,8 +58,9 @@ async def write_notification(number: int) -> None:
 
 
 async def send_later(websocket: WebSocket, text: str) -> None:
-    await asyncio.sleep(1.2)
-    await websocket.send_text(text)
+    with hold_snapshot():
+        await asyncio.sleep(1.2)
+        await websocket.send_text(text)
 
 
 @app.post("/notifications/{number}")

@@ -64,7 +64,8 @@ func serveMember(conn *splice.Conn[member]) {
 }
 
 func main() {
-	server := splice.ConnServer[member]{Handle: serveMember, Split: bufio.ScanLines, State: &lineCounts}
+	server := splice.ConnServer[member]{Handle: serveMember, Split: bufio.ScanLines}
+	server.AllowsRollouts, server.State = true, &lineCounts
 	if err := server.Serve(); err != nil {
 		log.Fatal(err)
 	}

@@ -9,11 +9,7 @@ import (
 	"time"
 )
 
-const (
-	headerBytes = 13
-	// ExpectationPart is the key under which a ConnServer sends its checks, with the snapshot.
-	ExpectationPart = 1<<64 - 2
-)
+const headerBytes = 13
 
 // Type identifies an event, a command or a reply.
 type Type uint8

@@ -11,13 +11,11 @@ import (
 // comparer pairs the pointers and maps of two values, so that it sees a difference in their sharing.
 type comparer struct {
 	copies, originals map[identity]identity
-	// pairedValues, if set, lists the keys of copies in order, and lets a map's key match an equivalent one.
-	pairedValues *[]identity
 }
 
 // isEquivalent returns whether copied differs from original by no more than a move may change it.
 func isEquivalent(original, copied reflect.Value) bool {
-	return comparer{map[identity]identity{}, map[identity]identity{}, nil}.compareValues(original, copied)
+	return comparer{map[identity]identity{}, map[identity]identity{}}.compareValues(original, copied)
 }
 
 func (c comparer) compareValues(original, copied reflect.Value) bool {
@@ -36,9 +34,6 @@ func (c comparer) compareValues(original, copied reflect.Value) bool {
 		_, isCopyKnown := c.originals[right]
 		if known, isKnown := c.copies[left]; isKnown || isCopyKnown {
 			return known == right
-		}
-		if c.pairedValues != nil {
-			*c.pairedValues = append(*c.pairedValues, left)
 		}
 		if c.copies[left], c.originals[right] = right, left; left == right {
 			return true
@@ -68,45 +63,12 @@ func (c comparer) compareValues(original, copied reflect.Value) bool {
 }
 
 func (c comparer) compareMaps(original, copied reflect.Value) bool {
-	var candidates entriesByHash
 	for entries := original.MapRange(); entries.Next(); {
-		if other := copied.MapIndex(entries.Key()); other.IsValid() {
-			if !c.compareValues(entries.Value(), other) {
-				return false
-			}
-			continue
-		}
-		if c.pairedValues == nil {
-			return false
-		}
-		if candidates == nil {
-			candidates = groupEntries(copied)
-		}
-		if !c.takeEquivalentEntry(mapEntry{entries.Key(), entries.Value()}, candidates) {
+		if other := copied.MapIndex(entries.Key()); !other.IsValid() || !c.compareValues(entries.Value(), other) {
 			return false
 		}
 	}
 	return original.Len() == copied.Len()
-}
-
-// takeEquivalentEntry is for a key that is or contains a pointer, whose copy has another address.
-func (c comparer) takeEquivalentEntry(entry mapEntry, candidates entriesByHash) bool {
-	hash := entry.computeHash()
-	others := candidates[hash]
-	for index, other := range others {
-		pairCount := len(*c.pairedValues)
-		if c.compareValues(entry.key, other.key) && c.compareValues(entry.value, other.value) {
-			others[index] = others[0]
-			candidates[hash] = others[1:]
-			return true
-		}
-		for _, original := range (*c.pairedValues)[pairCount:] {
-			delete(c.originals, c.copies[original])
-			delete(c.copies, original)
-		}
-		*c.pairedValues = (*c.pairedValues)[:pairCount]
-	}
-	return false
 }
 
 // compareOpaqueValues is for a type that only its own encoding can move.

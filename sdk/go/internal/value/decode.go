@@ -15,30 +15,19 @@ type decoder struct {
 	// shared holds the pointers and maps by index. One in a field that was skipped is invalid.
 	shared    []reflect.Value
 	locations map[string]*time.Location
-	constants Constants
-	// copies holds what the snapshot has in place of each constant, by index.
-	copies map[uint64]reflect.Value
 }
 
 // Decode replaces what pointers point to by the values of [Encode].
-// It returns a [ChangedConstants] if one differs from the source's.
-func Decode(input []byte, constants Constants, pointers ...any) (err error) {
+func Decode(input []byte, pointers ...any) (err error) {
 	defer recoverError(&err)
-	if constants.Objects, err = decodeAll(input, constants, pointers).checkConstants(); constants.Objects != nil {
-		decodeAll(input, constants, pointers)
-	}
-	return err
-}
-
-func decodeAll(input []byte, constants Constants, pointers []any) *decoder {
-	d := &decoder{input: input, locations: map[string]*time.Location{}, constants: constants, copies: map[uint64]reflect.Value{}}
+	d := &decoder{input: input, locations: map[string]*time.Location{}}
 	for _, pointer := range pointers {
 		d.shared = append(d.shared, reflect.ValueOf(pointer))
 	}
 	for _, pointer := range pointers {
 		d.decodeValue(reflect.ValueOf(pointer).Elem())
 	}
-	return d
+	return nil
 }
 
 // decodeValue sets target. A field that the input lacks keeps its value.
@@ -102,7 +91,8 @@ func (d *decoder) decodeValue(target reflect.Value) {
 		}
 	case pointerTag:
 		pointer := reflect.New(target.Type().Elem())
-		target.Set(d.selectPointer(pointer))
+		d.shared = append(d.shared, pointer)
+		target.Set(pointer)
 		d.decodeValue(pointer.Elem())
 	case interfaceTag:
 		var sample any
@@ -128,18 +118,9 @@ func (d *decoder) decodeGob(pointer reflect.Value) {
 	}
 }
 
-// findLocation returns a fixed zone unless a variable or this machine has the named one, with the offset of instant.
+// findLocation returns a fixed zone unless this machine has the named one, with the offset of instant.
 func (d *decoder) findLocation(name string, instant time.Time) *time.Location {
 	_, offset := instant.Zone()
-	if d.constants.ListZones != nil {
-		d.constants.zones, d.constants.ListZones = d.constants.ListZones(), nil
-	}
-	for _, address := range d.constants.zones {
-		location := (*time.Location)(convertAddress(address))
-		if _, zoneOffset := instant.In(location).Zone(); location.String() == name && zoneOffset == offset {
-			return location
-		}
-	}
 	location, isKnown := d.locations[name]
 	if !isKnown {
 		location, _ = time.LoadLocation(name)

@@ -171,8 +171,7 @@ type encoder struct {
 }
 
 // Encode appends what pointers point to. Each must have a type that passes [CheckType].
-// It also returns the targets of the pointers inside those values, by index.
-func Encode(output []byte, pointers ...any) (encoded []byte, targets map[uint64]Object, err error) {
+func Encode(output []byte, pointers ...any) (encoded []byte, err error) {
 	defer recoverError(&err)
 	e := encoder{checked: map[reflect.Type]bool{}, shared: map[identity]bool{}}
 	for needsPass := true; needsPass; needsPass = e.recordSharedValues() {
@@ -187,17 +186,11 @@ func Encode(output []byte, pointers ...any) (encoded []byte, targets map[uint64]
 	}
 	for _, member := range e.members {
 		if _, isTarget := e.indexes[member]; isTarget {
-			return nil, nil, fmt.Errorf("a pointer to a field or element of type %v cannot move; "+
+			return nil, fmt.Errorf("a pointer to a field or element of type %v cannot move; "+
 				"make that field or element a pointer too", member.valueType)
 		}
 	}
-	targets = map[uint64]Object{}
-	for target, index := range e.indexes {
-		if index >= uint64(len(pointers)) && target.valueType.Kind() != reflect.Map && target.valueType.Size() > 0 {
-			targets[index] = Object{GetTypeName(target.valueType), target.address}
-		}
-	}
-	return e.output, targets, nil
+	return e.output, nil
 }
 
 func identify(pointerOrMap reflect.Value) identity {

@@ -28,16 +28,16 @@ type match struct {
 }
 
 func copyValue(t *testing.T, source, target any) error {
-	encoded, _, err := Encode(nil, source)
+	encoded, err := Encode(nil, source)
 	if err != nil {
 		return err
 	}
 	for length := range encoded {
-		if Decode(encoded[:length], Constants{}, target) == nil {
+		if Decode(encoded[:length], target) == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", length, len(encoded))
 		}
 	}
-	return Decode(encoded, Constants{}, target)
+	return Decode(encoded, target)
 }
 
 func TestZeroEmptyAndSharedValuesAreKept(t *testing.T) {

@@ -59,15 +59,13 @@ async def interrupt_holds(state: InstanceState, start_time: float) -> None:
         # Holds that always overlap never become old.
         is_expired = monotonic() >= deadline
         holds = list_holds(state, 0 if is_expired else state.timeouts.blocking_age_s)
-        holds = [hold for hold in holds if hold not in interrupted]
-        blocking_holds = [hold for hold in holds if hold.blocks_others]
-        for hold in blocking_holds or holds:
+        for hold in [hold for hold in holds if hold not in interrupted]:
             interrupted.add(hold)
             interrupt_hold(state, hold)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CLEANUP_WAIT_S):
                 await wait_until_idle(state)
-        if is_expired and not blocking_holds:
+        if is_expired:
             break
     state.holds.clear()
 

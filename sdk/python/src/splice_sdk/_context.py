@@ -18,7 +18,7 @@ from ._encoding import (
 )
 from ._frames import Command
 from ._state import Hold, InstanceState, NotActiveError
-from ._types import Headers, Payload
+from ._types import Headers, InstanceInfo, Payload
 
 T = TypeVar("T")
 
@@ -41,6 +41,11 @@ class Context:
     def is_active(self) -> bool:
         """Whether a change of the state now would be in the next snapshot."""
         return self._state.is_active
+
+    @property
+    def instance_info(self) -> InstanceInfo | None:
+        """The current holder, or None before the activation. A process image's move changes it."""
+        return self._state.info
 
     @property
     def is_move_forced(self) -> bool:

@@ -70,7 +70,10 @@ class Dispatcher:
             case Event.ACTIVATE:
                 self._state.activate_service()
                 self._blockers.start_reports()
-                return self._handle_activate(json.loads(payload))
+                self._state.info = info = json.loads(payload)
+                return self._handle_activate(info)
+            case Event.MOVED:
+                self._state.info = json.loads(payload)
             case Event.PREPARE:
                 self._state.is_move_forced = frame_id == 1
                 self._state.is_move_protected = frame_id == PROTECTED_MOVE

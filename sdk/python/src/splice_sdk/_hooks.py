@@ -94,7 +94,7 @@ class MoveHooks:
     ) -> None:
         if (awaitable := get_awaitable(hook())) is None:
             return
-        if self._service._is_adapter:  # Its hooks only wait for holds, so an abort cancels them.
+        if self._service._rollout_option:  # An adapter's hooks only wait, so an abort cancels them.
             await resolve_result(awaitable, None)
             return
         self._freeze_deadline = freeze_deadline

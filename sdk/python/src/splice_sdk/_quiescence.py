@@ -16,11 +16,7 @@ async def quiesce_service(
     service: Service, state: InstanceState, scheduler: Scheduler, hooks: MoveHooks
 ) -> None:
     """Withhold new events until the move ends, and wait for the young work of earlier ones."""
-    if service._is_adapter and not list_event_work(state):
-        return
-    has_freeze_hook = not service._is_adapter and (
-        getattr(service.handle_freeze, "__func__", None) is not Service.handle_freeze
-    )
+    has_freeze_hook = getattr(service.handle_freeze, "__func__", None) is not Service.handle_freeze
     # A running handler may wait for a timer, or for input, in which case the hook ends it.
     scheduler.withhold_events(includes_timers=False)
     if has_freeze_hook:

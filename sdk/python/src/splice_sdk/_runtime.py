@@ -1,23 +1,31 @@
 """The connection to the sidecar."""
 
 import asyncio
+import contextlib
+import fcntl
 import json
 import os
 import select
 import socket
+import sys
+import termios
+import time
 from collections.abc import Awaitable, Callable
 from typing import cast
 
 from ._awaiting import SERVICE_ERRORS, resolve_result
+from ._blockers import POLL_INTERVAL_S
 from ._context import Context
 from ._dispatcher import Dispatcher
 from ._encoding import encode_frame, encode_ids
 from ._frames import (
+    ALLOWS_ROLLOUTS_FLAG,
     ANSWERS_REQUESTS_FLAG,
     ANSWERS_UPGRADES_FLAG,
     CHECKPOINTS_FLAG,
     GETS_PINGS_FLAG,
     HEADER,
+    IMAGE_FLAG,
     MAX_PAYLOAD_BYTES,
     PROTOCOL_VERSION,
     Reply,
@@ -26,6 +34,8 @@ from ._service import Service
 from ._state import InstanceState
 
 SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET"
+NAMESPACE_REQUEST_VARIABLE = "SPLICE_NAMESPACE_REQUEST_FILE"
+TCP_PREFIX = "tcp:"
 HANDLER_FLAGS = {
     "handle_websocket_upgrade": ANSWERS_UPGRADES_FLAG,
     "handle_http_request": ANSWERS_REQUESTS_FLAG,
@@ -49,6 +59,15 @@ async def serve(create_service: ServiceFactory) -> None:
     await Connection().run_service(create_service, path)
 
 
+def request_namespaces() -> None:
+    """Have the sidecar start this command again in namespaces. Return if it need not or cannot."""
+    if path := os.environ.get(NAMESPACE_REQUEST_VARIABLE):
+        with contextlib.suppress(OSError):
+            open(path, "wb").close()
+        while os.path.exists(path):
+            time.sleep(POLL_INTERVAL_S)
+
+
 def encode_hello(service: Service, state: InstanceState) -> bytes:
     # A failover has no source that could cut a subscription.
     flags = CHECKPOINTS_FLAG if service.supports_replicas and not state.subscriptions else 0
@@ -56,7 +75,11 @@ def encode_hello(service: Service, state: InstanceState) -> bytes:
         method = getattr(service, name, None)
         if getattr(method, "__func__", method) not in (None, getattr(Service, name)):
             flags |= flag
-    payload = encode_ids([PROTOCOL_VERSION, flags]) + json.dumps(service.get_settings()).encode()
+    settings: dict[str, object] = dict(service.get_settings())
+    if service._rollout_option:
+        flags |= IMAGE_FLAG | (ALLOWS_ROLLOUTS_FLAG if service._allows_rollouts else 0)
+        settings["rollout_option"] = service._rollout_option
+    payload = encode_ids([PROTOCOL_VERSION, flags]) + json.dumps(settings).encode()
     return encode_frame(Reply.HELLO, PROTOCOL_VERSION, payload)
 
 
@@ -89,7 +112,11 @@ class Connection(asyncio.BufferedProtocol):
         service: Service = await resolve_result(create_service(context), "create_service")
         self._dispatcher = Dispatcher(service, context, self._state)
         self._hello = encode_hello(service, self._state)
-        await self._loop.create_unix_connection(lambda: self, path)
+        if path.startswith(TCP_PREFIX):  # asyncio sets TCP_NODELAY.
+            host, _, port = path.removeprefix(TCP_PREFIX).rpartition(":")
+            await self._loop.create_connection(lambda: self, host, int(port))
+        else:
+            await self._loop.create_unix_connection(lambda: self, path)
         try:
             await self._result
         finally:
@@ -185,6 +212,15 @@ class Connection(asyncio.BufferedProtocol):
         while self._output:
             poller.poll()
             self._flush_output()
+        # An exit with unread input resets a TCP socket, which discards its queued output.
+        deadline = time.monotonic() + self._state.timeouts.stop_s
+        while self._count_unacknowledged_bytes() and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_S)
+
+    def _count_unacknowledged_bytes(self) -> int:
+        if self._socket.family == socket.AF_UNIX:
+            return 0
+        return int.from_bytes(fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
     def _set_result(self, error: BaseException | None) -> None:
         if self._result.done():

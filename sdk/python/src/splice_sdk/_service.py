@@ -32,8 +32,10 @@ class Service(ABC):
 
     # Whether `snapshot` may run at any time between two handlers, without the move hooks.
     supports_replicas = True
-    # Whether the move hooks only wait for holds, and `handle_freeze` is valid only in the pause.
-    _is_adapter = False
+    # Set by an adapter, which moves as a process image: how a program opts in to rollouts, and
+    # whether it has.
+    _rollout_option: str | None = None
+    _allows_rollouts = False
 
     def __init__(self, context: Context) -> None:
         self.context = context

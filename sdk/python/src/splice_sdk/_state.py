@@ -10,6 +10,7 @@ from time import monotonic
 from typing import TYPE_CHECKING
 
 from ._frames import Timeouts
+from ._types import InstanceInfo
 
 if TYPE_CHECKING:
     from ._request_handler import RequestHandler
@@ -39,6 +40,7 @@ class InstanceState:
         self.discard_input: Callable[[int], None] = lambda _: None
         # Gets the key of each timer that the service cancels or replaces.
         self.discard_expiry: Callable[[int], None] = lambda _: None
+        self.info: InstanceInfo | None = None
         self.is_finishing = False
         self.is_active = False
         self.has_stopped = False
@@ -148,7 +150,7 @@ class InstanceState:
 class Hold:
     """Delays the snapshot until `release`, or the end of a `with` block."""
 
-    # A forced move interrupts such a hold first, because other holds may wait for it.
+    # A refusal names such a hold, because other holds may wait for it.
     blocks_others = False
     # Whether a client's or timer's event has started the work, so that withholding events ends it.
     is_event_work = False

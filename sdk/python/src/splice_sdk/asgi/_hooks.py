@@ -1,4 +1,4 @@
-"""The application's own steps in a move."""
+"""The application's own steps in a rollout."""
 
 from collections.abc import Awaitable, Iterable
 
@@ -6,7 +6,7 @@ from .._types import Completion, InstanceInfo, Payload
 
 
 class Hooks:
-    """Moves state that `pickle` cannot, or that is too large for the pause.
+    """Declares state that `pickle` cannot, or that is too large for the pause.
 
     Each method works as that of `Service`, and may be `async`, except `list_parts`. Report a
     changed part with `get_context().mark_dirty(key)`. Keys are below 2**62.
@@ -31,4 +31,4 @@ class Hooks:
         """Runs once this process holds the service, and every endpoint has restarted."""
 
     def handle_abort(self) -> Completion:
-        """A move was aborted."""
+        """A rollout was aborted."""

@@ -1,22 +1,24 @@
-"""Pickles a snapshot. An object that each process has since its startup stays that object."""
+"""Pickles a snapshot. A reference to a root, which is `state` or `hooks`, stays a reference."""
 
 import gc
+import importlib.util
 import io
 import pickle
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Mapping, Sequence
+from types import FunctionType, ModuleType
 from typing import Any
 
-from ._anchors import Anchors
-from ._nodes import SCALAR_TYPES, get_kind
+from ._previous_release import MissingRoot, RemovedRecord, resolve_root
 
-# The version of a snapshot with references. Release 0.3.0 can read only one without.
+# The version of the envelope around the fields.
 REFERENCES_VERSION = 3
+SCALAR_TYPES = {int, float, bool, str, bytes, type(None)}
 
 
 class ReferenceUnpickler(pickle.Unpickler):
     """Its memo starts with `references`, as that of `dump_fields`'s pickler does."""
 
-    def __init__(self, data: bytes, references: Sequence[object]) -> None:
+    def __init__(self, data: bytes, references: Sequence[object] = ()) -> None:
         suffix = b"\n" + pickle.MEMOIZE + pickle.POP
         prefix = b"".join(pickle.PERSID + b"%d" % it + suffix for it in range(len(references)))
         super().__init__(io.BytesIO(prefix + data))
@@ -25,21 +27,48 @@ class ReferenceUnpickler(pickle.Unpickler):
     def persistent_load(self, index: str) -> object:
         return self._references[int(index)]
 
+    def find_class(self, module_name: str, name: str) -> Any:
+        if module_name.startswith(f"{__package__}.") and not importlib.util.find_spec(module_name):
+            return RemovedRecord
+        return super().find_class(module_name, name)
 
-def dump_fields(
-    fields: dict[str, Any], references: Sequence[object]
-) -> tuple[pickle.Pickler, io.BytesIO]:
+
+def encode_snapshot(fields: dict[str, Any], roots: Mapping[str, object]) -> bytes:
+    names = {id(it): name for name, it in roots.items() if it is not None}
+    references = [roots[name] for name in names.values()]
+    try:
+        data = dump_fields(fields, references)
+    except RecursionError:
+        # `json` accepts deeper values than `pickle`, which stops at each object in its memo.
+        data = dump_fields({"containers": list_plain_containers(fields), **fields}, references)
+    envelope = {"version": REFERENCES_VERSION, "roots": list(names.values()), "fields": data}
+    return pickle.dumps(envelope | {"copies": pickle.dumps({"constants": {}})})
+
+
+def decode_snapshot(
+    data: bytes, roots: Mapping[str, object]
+) -> tuple[dict[str, Any], pickle.Unpickler]:
+    """Return the fields, and an unpickler for what release 0.4.0 appends to them."""
+    unpickler = ReferenceUnpickler(data)
+    if (envelope := unpickler.load())["version"] != REFERENCES_VERSION:
+        return envelope, unpickler
+    references = [resolve_root(name, roots) for name in envelope["roots"]]
+    # Release 0.4.0 adds copies of the module constants to which the fields refer.
+    references += ReferenceUnpickler(envelope["copies"], references).load()["constants"].values()
+    unpickler = ReferenceUnpickler(envelope["fields"], references)
+    fields = unpickler.load()
+    existing_references = [it for it in references if not isinstance(it, MissingRoot)]
+    if len(existing_references) < len(references):
+        dump_fields(fields, existing_references)  # Fails if the fields refer to a missing one.
+    return fields, unpickler
+
+
+def dump_fields(fields: dict[str, Any], references: Sequence[object]) -> bytes:
     """Unlike `persistent_id`, a filled memo costs no call for each object."""
     pickler = pickle.Pickler(output := io.BytesIO())
     pickler.memo = {id(it): (index, it) for index, it in enumerate(references)}
-    try:
-        pickler.dump(fields)
-    except RecursionError:
-        if "containers" in fields:
-            raise
-        # `json` accepts deeper values than `pickle`, which stops at each object in its memo.
-        return dump_fields({"containers": list_plain_containers(fields), **fields}, references)
-    return pickler, output
+    pickler.dump(fields)
+    return output.getvalue()
 
 
 def list_plain_containers(root: object) -> list[object]:
@@ -56,47 +85,6 @@ def list_plain_containers(root: object) -> list[object]:
         if is_expanded:
             if type(value) in (list, dict) and all(id(it) in containers for it in members):
                 containers[id(value)] = value
-        elif get_kind(type(value)) in ("mapping", "list", "tuple", "object"):
+        elif not isinstance(value, type | FunctionType | ModuleType):  # These are pickled by name.
             pending += [(value, True), *((it, False) for it in members)]
     return list(containers.values())
-
-
-def encode_snapshot(
-    fields: dict[str, Any], anchors: Anchors, capture: Callable[[Container[int]], object] | None
-) -> bytes:
-    """`capture` gets the ids of the objects in `fields`, and its result may refer to those."""
-    roots: dict[str, object] = {}
-    try:
-        pickler, output = dump_fields(fields, [])
-        memo = pickler.memo.copy()
-        needs_roots = any(id(it) in memo for it in anchors.list_roots().values())
-    except Exception:  # The content of a root need not be picklable.
-        needs_roots = True
-    if needs_roots:
-        roots = anchors.list_roots()
-        pickler, output = dump_fields(fields, [*roots.values()])
-        memo = pickler.memo.copy()
-    constants = anchors.select_constants(memo)
-    if constants:
-        pickler, output = dump_fields(fields, [*roots.values(), *constants.values()])
-        memo = pickler.memo.copy()
-    if capture:
-        pickler.dump(capture(memo))
-    if not roots and not constants:
-        return output.getvalue()
-    copies = dump_fields({"constants": constants}, [*roots.values()])[1].getvalue()
-    envelope = {"version": REFERENCES_VERSION, "roots": list(roots), "copies": copies}
-    return pickle.dumps(envelope | {"fields": output.getvalue()})
-
-
-def decode_snapshot(data: bytes, anchors: Anchors) -> tuple[dict[str, Any], pickle.Unpickler]:
-    """Return the fields, and an unpickler for the result of `capture`."""
-    unpickler = pickle.Unpickler(io.BytesIO(data))
-    fields = unpickler.load()
-    if fields["version"] != REFERENCES_VERSION:
-        return fields, unpickler
-    references = [anchors.get_root(name) for name in fields["roots"]]
-    copies = ReferenceUnpickler(fields["copies"], references).load()["constants"]
-    references += (anchors.find_constant(path, copy) for path, copy in copies.items())
-    unpickler = ReferenceUnpickler(fields["fields"], references)
-    return unpickler.load(), unpickler

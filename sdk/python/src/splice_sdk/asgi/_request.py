@@ -1,21 +1,20 @@
 """One plain HTTP request to an ASGI application."""
 
 import asyncio
+from typing import Any
 
 from .._state import Hold, logger
 from .._types import HttpRequest
 from ._host import Host, HostedOwner
 from ._response import Response
-from ._scope import PENDING_WORK_TIMEOUT_S, AsgiEvent, ClientDisconnectedError, Scope, build_scope
-from ._task_record import TaskRecord
+from ._scope import AsgiEvent, ClientDisconnectedError, build_scope
 from ._window import SendWindow
 
 
 class Request(HostedOwner):
-    """Holds the move until the application returns, which includes its background tasks.
+    """Holds the snapshot until the application returns, which includes its background tasks.
 
-    A GET request has no effects (RFC 9110, section 9.2.1), so one that stays unanswered is instead
-    repeated on the target. It goes on here too, in case the move is aborted.
+    An unanswered request in `wait_restartable` is instead repeated on the target.
     """
 
     is_recovered = False
@@ -27,20 +26,17 @@ class Request(HostedOwner):
         self.is_repeated = is_repeated
         self.head = head
         self.body = body
-        self.window = SendWindow(host.library_context, stream, self._interrupt_request)
+        self.window = SendWindow(host.library_context, stream)
         self.is_repeatable = False
         self._request_stream = stream
         self._response = Response(host.library_context, stream, self.window)
-        cause = f"the request {head['method']} {head['path'].partition('?')[0]!r:.100}"
-        self._hold = Hold(host.instance, cause, self._interrupt_request).acquire()
-        # A long poll that has taken an item from a queue holds the move again.
-        item_hold = Hold(host.instance, cause, self._interrupt_request)
-        self._record = TaskRecord(
-            "", self, None, item_hold, is_tracked=False, holds_only_items=True
-        )
+        self._hold = Hold(host.instance, self.describe()).acquire()
         self._is_body_delivered = False
         self._is_abandoned = False
         self.task = self.start_task(self._run_application())
+
+    def describe(self) -> str:
+        return f"the request {self.head['method']} {self.head['path'].partition('?')[0]!r:.100}"
 
     def get_subscription_key(self) -> int:
         return self._request_stream
@@ -49,52 +45,35 @@ class Request(HostedOwner):
         self._is_abandoned, self.is_repeatable = not self._response.ended.is_set(), False
         self._response.detach_stream()
 
-    def _interrupt_request(self) -> None:
-        if not self._response.ended.is_set():
-            self.host.library_context.interrupt(self._request_stream)
-        self.handle_close()
-        self.task.cancel()
-
-    def _stop_holding(self) -> None:
-        if not self._response.has_started:
+    def _begin_wait(self, task: "asyncio.Task[Any]") -> None:
+        # Another task may be a middleware's, or unrelated. A GET request is safe to repeat anyway.
+        if not self._response.has_started and (task is self.task or self.head["method"] == "GET"):
             self.is_repeatable = not self._is_abandoned
             self._hold.release()
-            self._record.is_tracked = True
-            self.host.tasks.update_hold(self.task.get_coro(), self._record)
 
-    async def _resume_holding(self) -> None:
-        if not self._response.has_started:
-            while not self.instance.is_active:
-                await (
-                    asyncio.Future() if self.instance.has_stopped else self.instance.settled.wait()
-                )
-            self.is_repeatable = self._record.is_tracked = False
+    def _end_wait(self, task: "asyncio.Task[Any]") -> None:
+        super()._end_wait(task)
+        self._resume_request()
+
+    def _resume_request(self) -> None:
+        self.is_repeatable = False
+        if not self.task.done():
             self._hold.acquire()
-            self._record.hold.release()
-
-    async def _call_application(self, scope: Scope) -> None:
-        await self.host.app(scope, self._receive_event, self._send_event)
 
     async def _run_application(self) -> None:
         scope = build_scope("http", self.head, dict(self.host.lifespan_state))
-        timer = None
-        if self.head["method"] == "GET":
-            loop = asyncio.get_running_loop()
-            timer = loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding)
-        with self._hold, self._record.hold:
+        with self._hold:
             try:
-                await self.host.tasks.drive_coroutine(self._call_application(scope), self._record)
+                await self.host.app(scope, self._receive_event, self._send_event)
             except Exception:
                 if not self._is_abandoned:
                     logger.exception("the application failed on a request for %r", scope["path"])
-            finally:
-                if timer:
-                    timer.cancel()
-            await self._resume_holding()
             self._response.fail_if_unfinished(500)
 
     async def _send_event(self, event: AsgiEvent) -> None:
-        await self._resume_holding()
+        if self.is_repeatable:  # Another task answers during the wait.
+            await self.host.wait_until_current(self)
+            self._resume_request()
         try:
             await self._response.send_event(event)
         except ClientDisconnectedError:

@@ -7,9 +7,6 @@ from urllib.parse import unquote
 from .._types import HttpRequest
 
 RECOVERED_KEY = "splice.is_recovered"
-STREAM_KEY = "splice.stream"
-# The age up to which a move waits for work that may never end.
-PENDING_WORK_TIMEOUT_S = 0.5
 
 Scope = MutableMapping[str, Any]
 AsgiEvent = MutableMapping[str, Any]

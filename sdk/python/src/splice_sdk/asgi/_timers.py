@@ -1,4 +1,4 @@
-"""Delayed calls that move: the sidecar keeps the deadline, and the snapshot the function's name."""
+"""Declared timers: the sidecar keeps the deadline, and the snapshot the function's name."""
 
 import pickle
 from collections.abc import Callable
@@ -17,7 +17,7 @@ class Timers:
     def add_call(
         self, delay_s: float, function: Callable[..., object], arguments: tuple[object, ...]
     ) -> int:
-        pickle.dumps(call := (function, arguments))  # Fails here, and not in a move.
+        pickle.dumps(call := (function, arguments))  # Fails here, and not in a rollout.
         self._context.set_timer(self.last_key + 1, delay_s)
         self.last_key += 1
         self.calls[self.last_key] = call
@@ -32,10 +32,3 @@ class Timers:
             function, arguments = call
             return function(*arguments)
         return None
-
-    def restore_calls(self, last_key: int, calls: dict[int, Call | bytes]) -> None:
-        """Release 0.3.0 pickles each call by itself."""
-        self.last_key = last_key
-        self.calls = {
-            key: pickle.loads(it) if isinstance(it, bytes) else it for key, it in calls.items()
-        }

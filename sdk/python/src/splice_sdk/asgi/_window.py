@@ -1,7 +1,6 @@
 """Backpressure: makes a sender wait while its client is behind."""
 
 import asyncio
-from collections.abc import Callable
 from time import monotonic
 
 from .._context import Context
@@ -10,21 +9,19 @@ from .._state import Hold
 # The sidecar is asked for a confirmation after this much output, and a sender waits at the limit.
 REQUEST_BYTES = 64 << 10
 LIMIT_BYTES = 256 << 10
-# No confirmation arrives in a move's pause, so the work that the pause waits for gets more.
+# No confirmation arrives in a rollout's pause, so the work that the pause waits for gets more.
 PAUSE_LIMIT_BYTES = 2 << 20
 # Waits with a shorter gap count as one, so that an endless sender becomes a blocker.
 CONGESTION_GAP_S = 0.05
 
 
 class SendWindow:
-    def __init__(self, context: Context, stream: int, interrupt: Callable[[], object]) -> None:
+    def __init__(self, context: Context, stream: int) -> None:
         # Output that may still be in the sidecar's backlog.
         self.unconfirmed_bytes = 0
         self._context = context
         self._stream = stream
-        self._hold = Hold(
-            context._state, f"a send to the slow client of stream {stream}", interrupt
-        )
+        self._hold = Hold(context._state, f"a send to the slow client of stream {stream}")
         self._hold.blocks_others = True
         # When the sender's current series of waits began, and when its last wait ended.
         self._congestion_time = self._wait_end_time = 0.0

@@ -43,7 +43,7 @@ class ServiceTester:
 
     Each method raises `MoveError` if a move fails or changes the service's behaviour.
     `create_service` runs once for each instance, so it must share no state between its results.
-    If it is a command, each instance is a process, and has every check of a cluster's moves.
+    If it is a command, each instance is a process, so that a lost global variable shows too.
     Turn `compares_output` off if the service depends on time, randomness or external systems.
     With `fails_over`, each move is instead the promotion of a replica, which runs no hook.
     """

@@ -10,8 +10,8 @@ from .._awaiting import resolve_result, wait_until_idle
 from .._context import Context
 from .._dispatcher import Dispatcher
 from .._encoding import encode_frame
-from .._frames import HEADER, Command, Event, Reply
-from .._runtime import ServiceFactory
+from .._frames import ALLOWS_ROLLOUTS_FLAG, CHECKPOINTS_FLAG, HEADER, Command, Event, Reply
+from .._runtime import ServiceFactory, encode_hello
 from .._service import Service
 from .._state import InstanceState
 from .._types import Payload, StopReason
@@ -36,6 +36,8 @@ class Instance(ABC):
     supports_replicas: bool
 
     def __init__(self) -> None:
+        # The option that an adapter's program needs for a rollout, if it lacks that.
+        self.missing_option: str | None = None
         self._commands: list[Frame] = []
         self._replies: asyncio.Queue[Frame] = asyncio.Queue()
 
@@ -96,6 +98,12 @@ class Instance(ABC):
         commands, self._commands = self._commands, []
         return commands
 
+    def _read_hello(self, hello: Frame) -> None:
+        flags = read_uint64(hello.payload, 8)
+        self.supports_replicas = bool(flags & CHECKPOINTS_FLAG)
+        if not flags & ALLOWS_ROLLOUTS_FLAG:
+            self.missing_option = json.loads(hello.payload[16:] or "{}").get("rollout_option")
+
     def _collect_frames(self, data: bytes) -> None:
         for frame in decode_frames(data):
             if frame.type >= Reply.HELLO:
@@ -120,7 +128,7 @@ class LocalInstance(Instance):
         self._state = InstanceState(self._collect_frames)
         context = Context(self._state)
         self.service = await resolve_result(factory(context), "create_service")
-        self.supports_replicas = self.service.supports_replicas
+        self._read_hello(next(decode_frames(encode_hello(self.service, self._state))))
         self._dispatcher = Dispatcher(self.service, context, self._state)
 
     async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None:

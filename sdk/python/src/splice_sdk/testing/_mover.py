@@ -100,6 +100,8 @@ class Mover:
         events_end = len(snapshot) - 8
         events_start = events_end - read_uint64(snapshot, events_end)
         self.holder = target = await self._create_instance()
+        if target.missing_option:
+            raise MoveError(f"a rollout would be refused; add {target.missing_option}")
         self._epoch += 1
         for key, part in early_parts.items():
             await target.send_event(Event.PART, key, part)

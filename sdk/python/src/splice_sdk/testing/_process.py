@@ -1,4 +1,4 @@
-"""One instance of a service as a child process, with the checks that need a process of its own."""
+"""One instance of a service as a child process, which has global variables of its own."""
 
 import asyncio
 import contextlib
@@ -7,10 +7,10 @@ import tempfile
 from collections.abc import Sequence
 
 from .._encoding import encode_frame
-from .._frames import CHECKPOINTS_FLAG, HEADER, PROTOCOL_VERSION, Event, Reply
+from .._frames import HEADER, PROTOCOL_VERSION, Event, Reply
 from .._runtime import SOCKET_VARIABLE
 from .._types import Payload, StopReason
-from ._instance import Frame, Instance, MoveError, read_uint64
+from ._instance import Frame, Instance, MoveError
 
 
 class ProcessInstance(Instance):
@@ -33,8 +33,7 @@ class ProcessInstance(Instance):
                     await asyncio.sleep(0.005)
         reader, self._writer = connections.get_nowait()
         self._reader_task = asyncio.create_task(self._read_frames(reader))
-        hello = await self._replies.get()
-        self.supports_replicas = bool(read_uint64(hello.payload, 8) & CHECKPOINTS_FLAG)
+        self._read_hello(await self._replies.get())
         await self.send_event(Event.VERSION, PROTOCOL_VERSION, "{}")
 
     async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None:
