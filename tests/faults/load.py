@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -114,17 +114,24 @@ class Load:
     """For each service and gateway, a client on every scheme, a backlogged and a short-lived one.
 
     Datagrams use only the last gateway, which tests must not pause, because that may drop them.
+    With `schemes`, there are only those, and no datagrams.
     """
 
-    def __init__(self, services: tuple[LedgerService, ...], has_short_lived_clients: bool) -> None:
+    def __init__(
+        self,
+        services: tuple[LedgerService, ...],
+        has_short_lived_clients: bool,
+        schemes: Sequence[str] | None = None,
+    ) -> None:
         self.clients: list[Client] = []
         for service in services:
             for gateway in service.cluster.gateways:
-                self.clients += [Client(service, scheme, gateway) for scheme in SCHEMES]
+                self.clients += [Client(service, scheme, gateway) for scheme in schemes or SCHEMES]
                 self.clients.append(BackloggedClient(service, "small_buffer", gateway))
                 if has_short_lived_clients:
                     self.clients.append(Client(service, "tcp", gateway, is_short_lived=True))
-            self.clients.append(Client(service, "datagram", service.cluster.gateways[-1]))
+            if not schemes:
+                self.clients.append(Client(service, "datagram", service.cluster.gateways[-1]))
 
     def wait_for_progress(
         self, service: LedgerService | None = None, gateway: Node | None = None
@@ -155,9 +162,13 @@ class Load:
 
 
 @contextlib.contextmanager
-def run_load(*services: LedgerService, has_short_lived_clients: bool = True) -> Iterator[Load]:
+def run_load(
+    *services: LedgerService,
+    has_short_lived_clients: bool = True,
+    schemes: Sequence[str] | None = None,
+) -> Iterator[Load]:
     """Run clients during the context, and let them complete their sessions at its end."""
-    load = Load(services, has_short_lived_clients)
+    load = Load(services, has_short_lived_clients, schemes)
     with ThreadPoolExecutor(1) as executor:
         result = executor.submit(asyncio.run, load.run_clients())
         try:

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -28,6 +28,8 @@ use crate::events::EventSender;
 use crate::target::TargetCommand;
 use crate::{Cause, ClockOffsets, Program, ProgramOptions, TargetEvent};
 
+const SKELETON_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 pub(crate) fn run_target(
     options: ProgramOptions,
     commands: mpsc::Receiver<TargetCommand>,
@@ -52,10 +54,7 @@ pub(crate) fn run_target(
     });
     let result = result.and_then(|()| {
         input.report_progress();
-        ensure!(
-            matches!(input.commands.recv()?, TargetCommand::Activate),
-            "a record follows the last one"
-        );
+        input.wait_for_activation(&restorer.as_ref().expect("it has staged").skeleton)?;
         let restorer = restorer.take().expect("it has staged");
         remainder = Some((restorer.program, restorer.directory, restorer.files.temporary));
         restorer.skeleton.resume_all()
@@ -96,6 +95,19 @@ impl RecordInput<'_> {
             self.applied_bytes = fragment.len();
             if let Some(record) = self.reader.add_fragment(fragment)? {
                 return Ok(record);
+            }
+        }
+    }
+
+    /// No wait reports the death of a stopped process to its parent, as only its tracer can reap it.
+    /// The caller must learn of it, so that it exits before the source releases.
+    fn wait_for_activation(&self, skeleton: &Skeleton) -> Result<()> {
+        loop {
+            match self.commands.recv_timeout(SKELETON_POLL_INTERVAL) {
+                Ok(TargetCommand::Activate) => return Ok(()),
+                Ok(TargetCommand::Record(_)) => bail!("a record follows the last one"),
+                Err(mpsc::RecvTimeoutError::Timeout) => skeleton.ensure_alive()?,
+                Err(error) => return Err(error.into()),
             }
         }
     }
@@ -260,6 +272,7 @@ impl Restorer {
         }
         self.program.monitor.observations.lock().features = state.features;
         tracing::debug!(duration = ?start.elapsed(), "restored processes");
+        self.skeleton.ensure_alive()?;
         events.send(TargetEvent::Staged { program: Program(self.program.clone()), queues });
         Ok(())
     }

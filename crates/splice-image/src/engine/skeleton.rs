@@ -329,6 +329,16 @@ impl Skeleton {
         }
     }
 
+    /// Fails if a process has been killed, for example for lack of memory.
+    pub fn ensure_alive(&self) -> Result<()> {
+        for (pid, process) in &self.processes {
+            // A killed thread leaves its stop at once, long before it has exited.
+            let host_pid = Pid::from_raw(process.tracee.process.host_pid);
+            ensure!(ptrace::getevent(host_pid).is_ok(), "process {pid} of the skeleton was killed");
+        }
+        Ok(())
+    }
+
     /// Lets all threads run. The calling thread remains their tracer.
     pub fn resume_all(self) -> Result<()> {
         let tids = self.processes.values().flat_map(|process| process.threads.values());
