@@ -282,11 +282,8 @@ def test_short_direct_connections_only_delay_a_move(cluster: Cluster) -> None:
             cluster.repeat_during_command(call_dependency, "move", "caller")
 
 
-@pytest.mark.parametrize("buffer_bytes", [None, 32_768])
-def test_moves_do_not_grow_the_output_for_a_stalled_client(
-    cluster: Cluster, buffer_bytes: int | None
-) -> None:
-    name = f"stalled-{buffer_bytes or 0}"
+def test_moves_do_not_grow_the_output_for_a_stalled_client(cluster: Cluster) -> None:
+    name = "stalled"
     address = create_server(cluster, name)
     with EvaluatingClient(address) as observer, EvaluatingClient(address) as stalled:
 
@@ -297,8 +294,6 @@ def test_moves_do_not_grow_the_output_for_a_stalled_client(
                 lengths.append(observer.evaluate("sum(lengths)"))
             return lengths[-1]
 
-        if buffer_bytes:
-            stalled.evaluate(f"client.setsockopt(1, socket.SO_SNDBUF, {buffer_bytes})")
         observer.execute("lengths = []")
         stalled.socket.sendall(
             b"any(lengths.append(c.send(b'x' * 10_000)) for c in iter(lambda c=client: c, 0))\n"

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::mpsc;
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::events::create_queue;
-use crate::{DetachedConnection, ImageError, Program, RelayedSocket, Waker, engine};
+use crate::{
+    CopyMode, DetachedConnection, ImageError, Program, RelayedSocket, RoundSummary, Waker, engine,
+};
 
 /// The upper bound of a record's length.
 pub const MAX_RECORD_BYTES: usize = 260 << 10;
@@ -17,7 +18,8 @@ pub const MAX_RECORD_BYTES: usize = 260 << 10;
 /// 1. [`start`](Self::start) begins the first round, which asks how the target's host differs.
 ///    The later ones copy the running program.
 /// 2. After each [`SourceEvent::RoundEnded`], wait until the target has applied the round. Then
-///    call [`start_round`](Self::start_round) or [`freeze`](Self::freeze).
+///    call [`start_round`](Self::start_round) or [`freeze`](Self::freeze), as a
+///    [`Convergence`](crate::Convergence) decides.
 /// 3. After [`SourceEvent::Frozen`], call [`release`](Self::release) once the target has staged.
 ///
 /// [`thaw`](Self::thaw) aborts the move at any step. So does dropping the handle, but between
@@ -40,19 +42,10 @@ pub enum SourceEvent {
     Resumed(Option<ImageError>),
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct RoundSummary {
-    /// The total length of the round's records.
-    pub byte_count: u64,
-    pub duration: Duration,
-    /// Whether more rounds would not shorten the pause, which carries about `byte_count` bytes.
-    pub should_freeze: bool,
-}
-
 #[allow(dead_code, reason = "the engine for unsupported hosts reads no command")]
 pub(crate) enum SourceCommand {
     Reply(Vec<u8>),
-    StartRound,
+    StartRound(CopyMode),
     Freeze(Vec<RelayedSocket>),
     Thaw,
     Release,
@@ -82,9 +75,10 @@ impl ImageSource {
         }
     }
 
-    /// Copies what has changed since the previous round, while the program runs.
-    pub fn start_round(&self) {
-        self.send_command(SourceCommand::StartRound);
+    /// Copies what has changed since the previous round, while the program runs. `mode` lasts until
+    /// the next round, and its compression also applies to the freeze.
+    pub fn start_round(&self, mode: CopyMode) {
+        self.send_command(SourceCommand::StartRound(mode));
     }
 
     /// Stops the program and sends the last differences. `sockets` lists all of the relay's TCP

@@ -1,13 +1,12 @@
 //! The source's thread: rounds of copying, the freeze, and the release or the thaw.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
 use super::batch::Tracee;
-use super::convergence::Convergence;
 use super::descriptors::DescriptionId;
 use super::descriptors::detached::UnheldConnections;
 use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
@@ -23,6 +22,7 @@ use super::refusals::{RefusalList, convert_error, explain_error};
 use super::stop::{StoppedTree, Stopper};
 use super::survey::{add_observed_refusals, check_process, list_processes};
 use super::threads::interrupted::InterruptedCalls;
+use super::throttle::Throttle;
 use super::tracer::Tracer;
 use super::tracked::TrackedTree;
 use crate::events::EventSender;
@@ -64,6 +64,7 @@ pub(crate) fn run_source(
         tracer: Tracer::default(),
         tracked: TrackedTree::default(),
         table: Table::default(),
+        throttle: Throttle::default(),
         last_stop: None,
         stop_interval: MIN_STOP_INTERVAL,
         has_failed_stop: false,
@@ -100,6 +101,7 @@ struct Capture<'a> {
     tracked: TrackedTree,
     /// The descriptors that the target has.
     table: Table,
+    throttle: Throttle,
     last_stop: Option<Instant>,
     stop_interval: Duration,
     /// Another stop would take as long to fail.
@@ -117,18 +119,15 @@ impl Capture<'_> {
             refusals => bail!(ImageError::Refused(refusals)),
         })?;
         self.send_header()?;
-        let mut convergence = Convergence::default();
-        let (byte_count, duration) = (self.writer.take_byte_count(), Duration::ZERO);
-        self.events.send(SourceEvent::RoundEnded(RoundSummary {
-            byte_count,
-            duration,
-            should_freeze: false,
-        }));
+        self.end_round();
         let sockets = loop {
-            match commands.recv() {
+            match self.receive_throttled(commands)? {
                 Ok(SourceCommand::Reply(reply)) => self.apply_reply(&reply)?,
-                Ok(SourceCommand::StartRound) => {
-                    self.events.send(SourceEvent::RoundEnded(self.copy_round(&mut convergence)?));
+                Ok(SourceCommand::StartRound(mode)) => {
+                    self.writer.set_compression(mode.is_compressed);
+                    self.throttle.factor = mode.throttle_factor;
+                    self.copy_round()?;
+                    self.end_round();
                 }
                 Ok(SourceCommand::Freeze(sockets)) => break sockets,
                 Ok(SourceCommand::Release) => bail!("the release precedes the freeze"),
@@ -193,8 +192,7 @@ impl Capture<'_> {
         Ok(())
     }
 
-    fn copy_round(&mut self, convergence: &mut Convergence) -> Result<RoundSummary> {
-        let start = Instant::now();
+    fn copy_round(&mut self) -> Result<()> {
         self.files
             .send_directories(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
         if self.last_stop.is_none() {
@@ -205,19 +203,41 @@ impl Capture<'_> {
                 self.retry_refusals(|it| it.run_as_tracer(Self::scan_skeleton))?;
             self.send_table(table, fd_limits)?;
         }
-        self.tracked.send_memory(self.files, self.writer, None)?;
-        Ok(convergence.summarize_round(self.writer.take_byte_count(), start.elapsed()))
+        let (tracked, files, writer) = (std::mem::take(&mut self.tracked), self.files, self.writer);
+        let (sender, results) = mpsc::channel();
+        let (_, result) = run_both(
+            || { sender }.send(tracked.send_memory(files, writer, None)),
+            || self.receive_throttled(&results),
+        );
+        self.tracked = tracked;
+        result??
+    }
+
+    fn end_round(&self) {
+        self.events.send(SourceEvent::RoundEnded(RoundSummary {
+            byte_count: self.writer.take_byte_count(),
+            has_fallen_behind: self.throttle.has_fallen_behind,
+        }));
+    }
+
+    /// Throttles the program until `receiver` has a message, or has lost its sender.
+    fn receive_throttled<T>(
+        &mut self,
+        receiver: &mpsc::Receiver<T>,
+    ) -> Result<Result<T, RecvTimeoutError>> {
+        let Self { program, ref mut tracer, ref mut calls, clocks, .. } = *self;
+        let stopper = Stopper { program, tracer, calls, clocks, should_measure_sleeps: false };
+        let result = self.throttle.run_until(stopper, &self.table, |timeout| {
+            Some(receiver.recv_timeout(timeout))
+                .filter(|result| !matches!(result, Err(RecvTimeoutError::Timeout)))
+        });
+        self.has_failed_stop |= result.is_err();
+        result
     }
 
     fn stop_program(&mut self, should_measure_sleeps: bool) -> Result<StoppedTree> {
-        let mut stopper = Stopper {
-            program: self.program,
-            tracer: &mut self.tracer,
-            calls: self.calls,
-            clocks: self.clocks,
-            should_measure_sleeps,
-        };
-        let result = stopper.stop_tree();
+        let Self { program, ref mut tracer, ref mut calls, clocks, .. } = *self;
+        let result = Stopper { program, tracer, calls, clocks, should_measure_sleeps }.stop_tree();
         (self.has_failed_stop, self.last_stop) = (result.is_err(), Some(Instant::now()));
         result
     }

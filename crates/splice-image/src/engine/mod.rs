@@ -3,7 +3,6 @@
 mod batch;
 mod capture;
 mod clocks;
-mod convergence;
 mod descriptors;
 mod files;
 mod host;
@@ -24,6 +23,7 @@ mod supervisor;
 mod survey;
 mod sys;
 mod threads;
+mod throttle;
 mod timers;
 mod tracer;
 mod tracked;

@@ -1,10 +1,10 @@
 //! The format of an image: a sequence of records, each of which updates the target's skeleton.
 //!
 //! A record is its postcard encoding and an optional payload. It travels in fragments, whose last
-//! byte says whether another fragment follows.
+//! byte says whether another fragment follows, and whether this one is compressed.
 
 use std::ffi::OsString;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -29,6 +29,9 @@ use crate::{MAX_RECORD_BYTES, SourceEvent};
 
 /// Increase it with each release that changes a record, and keep reading the previous version.
 pub const FORMAT_VERSION: u32 = 1;
+
+const HAS_SUCCESSOR: u8 = 1;
+const IS_COMPRESSED: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -93,11 +96,21 @@ pub struct RecordWriter<'a> {
     /// Keeps the fragments of a record together.
     send_lock: Mutex<()>,
     byte_count: AtomicU64,
+    should_compress: AtomicBool,
 }
 
 impl<'a> RecordWriter<'a> {
     pub fn new(events: &'a EventSender<SourceEvent>) -> Self {
-        Self { events, send_lock: Mutex::new(()), byte_count: AtomicU64::new(0) }
+        Self {
+            events,
+            send_lock: Mutex::new(()),
+            byte_count: AtomicU64::new(0),
+            should_compress: false.into(),
+        }
+    }
+
+    pub fn set_compression(&self, should_compress: bool) {
+        self.should_compress.store(should_compress, Ordering::Relaxed);
     }
 
     pub fn send(&self, record: &Record) -> Result<()> {
@@ -116,8 +129,9 @@ impl<'a> RecordWriter<'a> {
         bytes.resize(payload_offset + length, 0);
         fill(&mut bytes[payload_offset..]);
         self.byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let fragments = split_into_fragments(bytes, self.should_compress.load(Ordering::Relaxed));
         let _guard = self.send_lock.lock();
-        for fragment in split_into_fragments(bytes) {
+        for fragment in fragments {
             ensure!(
                 self.events.send(SourceEvent::Record(fragment.into())),
                 "the move was abandoned"
@@ -132,14 +146,19 @@ impl<'a> RecordWriter<'a> {
     }
 }
 
-fn split_into_fragments(bytes: Vec<u8>) -> Vec<Vec<u8>> {
+fn split_into_fragments(bytes: Vec<u8>, should_compress: bool) -> Vec<Vec<u8>> {
     let mut fragments = match bytes.len() < MAX_RECORD_BYTES {
         true => vec![bytes],
         false => bytes.chunks(MAX_RECORD_BYTES - 1).map(<[u8]>::to_vec).collect(),
     };
     let count = fragments.len();
     for (index, fragment) in fragments.iter_mut().enumerate() {
-        fragment.push((index + 1 < count).into());
+        let mut flags = if index + 1 < count { HAS_SUCCESSOR } else { 0 };
+        let compressed = should_compress.then(|| lz4_flex::block::compress(fragment));
+        if let Some(compressed) = compressed.filter(|it| it.len() < fragment.len()) {
+            (*fragment, flags) = (compressed, flags | IS_COMPRESSED);
+        }
+        fragment.push(flags);
     }
     fragments
 }
@@ -153,7 +172,11 @@ impl RecordReader {
     /// Returns the record that `fragment` completes, with its payload.
     pub fn add_fragment(&mut self, mut fragment: Bytes) -> Result<Option<(Record, Bytes)>> {
         ensure!(!fragment.is_empty(), "a record is empty");
-        let has_successor = fragment.split_off(fragment.len() - 1)[0] != 0;
+        let flags = fragment.split_off(fragment.len() - 1)[0];
+        if flags & IS_COMPRESSED != 0 {
+            fragment = lz4_flex::block::decompress(&fragment, MAX_RECORD_BYTES)?.into();
+        }
+        let has_successor = flags & HAS_SUCCESSOR != 0;
         if has_successor || !self.earlier_fragments.is_empty() {
             self.earlier_fragments.extend_from_slice(&fragment);
             if has_successor {
@@ -172,13 +195,13 @@ mod tests {
 
     #[test]
     fn a_record_of_any_length_survives_its_fragments() {
-        for length in (MAX_RECORD_BYTES - 4..MAX_RECORD_BYTES + 1).chain([0, 3 * MAX_RECORD_BYTES])
-        {
+        let lengths = (MAX_RECORD_BYTES - 4..MAX_RECORD_BYTES + 1).chain([0, 3 * MAX_RECORD_BYTES]);
+        for (length, should_compress) in lengths.flat_map(|it| [(it, false), (it, true)]) {
             let payload: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
             let bytes = [postcard::to_vec(&Record::Version(7)).unwrap(), payload.clone()].concat();
             let (mut reader, mut records) = (RecordReader::default(), Vec::new());
-            for fragment in split_into_fragments(bytes) {
-                assert!(fragment.len() <= MAX_RECORD_BYTES);
+            for fragment in split_into_fragments(bytes, should_compress) {
+                assert!(fragment.len() <= MAX_RECORD_BYTES / if should_compress { 10 } else { 1 });
                 records.extend(reader.add_fragment(fragment.into()).unwrap());
             }
             assert!(matches!(&records[..], [(Record::Version(7), actual)] if *actual == payload));

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use splice_image::{ConnectionKey, DetachedConnection, ImageError};
+use splice_image::{ConnectionKey, CopyMode, DetachedConnection, ImageError};
 
 use crate::host::{Fault, Host};
 
@@ -46,7 +46,10 @@ pub fn busy_program_survives_moves_and_aborts() {
     let mut client = server.host.connect(PORT);
     exchange_request(&mut server.host, client, "", &mut request_count);
     let faults = [Fault::None, Fault::ThawBeforeFreeze, Fault::None, Fault::ThawAfterStaging];
-    for fault in faults.into_iter().cycle().take(move_count) {
+    let throttled = CopyMode { is_compressed: true, throttle_factor: 4 };
+    let modes = [CopyMode::default(); 4].into_iter().chain([throttled]).cycle();
+    for (fault, mode) in faults.into_iter().cycle().zip(modes).take(move_count) {
+        server.host.mode = mode;
         exchange_request(&mut server.host, control, "wait", &mut request_count);
         let mut replace_client = |host: &mut Host| {
             host.connections.remove(&client);

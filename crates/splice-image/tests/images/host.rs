@@ -14,9 +14,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Domain, Socket, Type};
 use splice_image::{
-    ClockOffsets, ConnectionKey, ConnectionQueues, DetachedConnection, ImageError, ImageSource,
-    ImageTarget, PathOptions, Program, ProgramOptions, RelayedSocket, SourceEvent, TargetEvent,
-    Waker,
+    ClockOffsets, ConnectionKey, ConnectionQueues, Convergence, CopyMode, DetachedConnection,
+    ImageError, ImageSource, ImageTarget, PathOptions, Program, ProgramOptions, RelayedSocket,
+    RoundDecision, SourceEvent, TargetEvent, Waker,
 };
 use splice_namespace::{
     FIRST_PID, Namespaces, SERVICE_DIRECTORY, SpawnOptions,
@@ -107,6 +107,8 @@ pub struct Host {
     pub detached: Vec<DetachedConnection>,
     /// From the last move's freeze to its activation.
     pub pause: Duration,
+    /// How the next move copies.
+    pub mode: CopyMode,
     program: Option<Program>,
     /// What a target has received, until its activation.
     new_sockets: BTreeMap<ConnectionKey, OwnedFd>,
@@ -130,6 +132,7 @@ impl Host {
             connections: BTreeMap::new(),
             detached: Vec::new(),
             pause: Duration::ZERO,
+            mode: CopyMode::default(),
             program: None,
             new_sockets: BTreeMap::new(),
             new_queues: Vec::new(),
@@ -232,6 +235,7 @@ impl Host {
         let mut source = Some(ImageSource::start(self.get_program(), waker).unwrap());
         let (mut ended_round, mut target_error, mut freeze_time) = (None, None, Instant::now());
         let (mut is_frozen, mut record_count) = (false, 0);
+        let mut convergence = Convergence::new(Duration::MAX);
         self.detached.clear();
         loop {
             while let Some(event) = source.as_ref().and_then(ImageSource::poll_event) {
@@ -279,14 +283,15 @@ impl Host {
                 }
                 (Some(source), Some(summary)) => {
                     after_round(self);
+                    let decision = convergence.handle_round(summary, freeze_time.elapsed());
                     freeze_time = Instant::now();
                     match fault {
-                        _ if !summary.should_freeze => source.start_round(),
+                        _ if decision != RoundDecision::Freeze => source.start_round(self.mode),
                         Fault::ThawBeforeFreeze => source.thaw(),
                         Fault::KillSkeleton(index) | Fault::KillProgram(index)
                             if record_count <= index =>
                         {
-                            source.start_round()
+                            source.start_round(self.mode)
                         }
                         _ => source.freeze(self.list_sockets()),
                     }

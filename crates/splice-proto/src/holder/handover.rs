@@ -194,6 +194,11 @@ impl<T> Holder<T> {
         }
     }
 
+    /// Returns how long the pause of the current handover may last.
+    pub fn get_freeze_timeout(&self) -> Duration {
+        self.handover().map_or(self.settings.freeze_timeout, |handover| handover.freeze_timeout)
+    }
+
     pub(super) fn handover(&self) -> Option<&Handover> {
         if let Phase::Holding(handover) = &self.phase { handover.as_deref() } else { None }
     }

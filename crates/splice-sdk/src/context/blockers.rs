@@ -55,6 +55,12 @@ impl Context {
         self.blockers.is_move_forced
     }
 
+    /// Returns how long the current move may pause the service. The retry of a forced move, and the
+    /// last move before an exit, may exceed [`Options::freeze_timeout`](crate::Options).
+    pub fn get_freeze_timeout(&self) -> std::time::Duration {
+        self.holder.get_freeze_timeout()
+    }
+
     /// Returns whether the current move must be refused if it would cost the service its replica.
     pub fn is_move_protected(&self) -> bool {
         self.blockers.is_move_protected

@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splice_image::{ImageError, ImageSource, Program, SourceEvent, Waker};
+use splice_image::{
+    Convergence, ImageError, ImageSource, Program, RoundDecision, RoundSummary, SourceEvent, Waker,
+};
 use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
@@ -26,6 +28,8 @@ const THAW_POLL_INTERVAL: Duration = Duration::from_micros(50);
 pub(crate) struct MoveSource {
     engine: ImageSource,
     step: Step,
+    convergence: Convergence,
+    round_start_time: Instant,
     direct: DirectConnections,
     start_time: Instant,
     /// Since when new direct connections wait.
@@ -36,10 +40,10 @@ pub(crate) struct MoveSource {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Step {
     Copying,
-    RoundEnded {
-        should_freeze: bool,
-    },
-    /// The next round starts at this time, and after the target has applied the last one.
+    RoundEnded(RoundSummary),
+    /// The next poll comes when the target has applied the round.
+    Syncing(RoundSummary),
+    /// The next round starts at this time.
     Waiting(Instant),
     Converged,
     Freezing,
@@ -58,36 +62,62 @@ impl MoveSource {
     ) -> Result<Self> {
         context.copy_part(HEADER_PART_KEY, Some(&postcard::to_vec(&(FORMAT_VERSION, header))?));
         let engine = ImageSource::start(program, wake.clone())?;
+        let convergence = Convergence::new(context.get_freeze_timeout() / 2);
         let (step, start_time) = (Step::Copying, Instant::now());
-        Ok(Self { engine, step, direct, start_time, admission_pause_time: None, wake })
+        Ok(Self {
+            convergence,
+            round_start_time: start_time,
+            engine,
+            step,
+            direct,
+            start_time,
+            admission_pause_time: None,
+            wake,
+        })
     }
 
     /// Copies rounds until the engine has converged and no direct connection is open.
     pub fn poll_prepare(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Poll<Result> {
         self.handle_events(context, relays)?;
         match self.step {
-            Step::RoundEnded { should_freeze } => {
-                if should_freeze && self.poll_direct_connections(context)?.is_ready() {
-                    self.step = Step::Converged;
-                } else {
-                    let delay =
-                        if should_freeze { CONNECTION_POLL_INTERVAL } else { Duration::ZERO };
-                    self.step = Step::Waiting(context.now() + delay);
-                    context.repeat_prepare_before_pause();
-                }
+            Step::RoundEnded(summary) => {
+                self.step = Step::Syncing(summary);
+                context.repeat_prepare_before_pause();
                 return Poll::Ready(Ok(()));
             }
+            Step::Syncing(summary) => self.step = self.select_next_step(context, summary)?,
+            // With a large program, the engine may work for a long time without a record.
+            Step::Copying if context.copy_backlog_bytes() == 0 => context.extend_prepare(),
+            _ => {}
+        }
+        match self.step {
+            Step::Converged => return Poll::Ready(Ok(())),
             Step::Waiting(time) if time > context.now() => {
                 context.set_timer(WAKE_KEY.into(), time - context.now());
             }
             Step::Waiting(_) => {
-                self.step = Step::Copying;
+                (self.step, self.round_start_time) = (Step::Copying, Instant::now());
                 self.engine.push_reply(context.take_target_reply());
-                self.engine.start_round();
+                self.engine.start_round(self.convergence.get_mode());
             }
             _ => {}
         }
         Poll::Pending
+    }
+
+    fn select_next_step(&mut self, context: &mut Context, summary: RoundSummary) -> Result<Step> {
+        let duration = self.round_start_time.elapsed();
+        let decision = self.convergence.handle_round(summary, duration);
+        tracing::debug!(?summary, ?duration, ?decision, "copied a round of the image");
+        match decision {
+            RoundDecision::Copy(_) => Ok(Step::Waiting(context.now())),
+            // A refusal would make a forced move restart the program, so that one tries the pause.
+            RoundDecision::Abort(cause) if !context.is_move_forced() => {
+                Err(MoveRefusal(cause.to_string()).into())
+            }
+            _ if self.poll_direct_connections(context)?.is_ready() => Ok(Step::Converged),
+            _ => Ok(Step::Waiting(context.now() + CONNECTION_POLL_INTERVAL)),
+        }
     }
 
     pub fn poll_freeze(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Poll<Result> {
@@ -136,10 +166,7 @@ impl MoveSource {
                 Some(SourceEvent::Record(record)) => {
                     context.copy_part(RECORD_PART_KEY, Some(&record))
                 }
-                Some(SourceEvent::RoundEnded(summary)) => {
-                    tracing::debug!(?summary, "copied a round of the image");
-                    self.step = Step::RoundEnded { should_freeze: summary.should_freeze };
-                }
+                Some(SourceEvent::RoundEnded(summary)) => self.step = Step::RoundEnded(summary),
                 Some(SourceEvent::Detached(connections)) => relays.detach_connections(connections),
                 Some(SourceEvent::Frozen) => self.step = Step::Frozen,
                 Some(SourceEvent::Resumed(error)) => {

@@ -13,7 +13,7 @@ pub mod scan;
 
 pub mod support;
 pub mod table;
-mod tcp;
+pub mod tcp;
 pub mod tcp_queues;
 mod timerfd;
 mod udp;
