@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::{
-    AddressState, AgentHeartbeat, AgentInstance, AgentReport, AgentView, Directive, Release,
+    AddressState, AgentHeartbeat, AgentInstance, AgentReport, AgentView, Directive, ExitCause,
+    Release,
 };
 use splice_map::Command;
 use splice_proto::id::InstanceId;
@@ -16,12 +17,19 @@ pub struct Agent {
     watch: Watch<AgentView>,
     view: BTreeMap<InstanceId, AgentInstance>,
     started: BTreeSet<InstanceId>,
+    /// The instances that had started before the host last lost its power.
+    killed: BTreeSet<InstanceId>,
 }
 
 impl Agent {
     pub fn new(host: String) -> Self {
-        let (health, view, started) = Default::default();
-        Self { health, host, watch: Watch::new(), view, started }
+        let (health, view, started, killed) = Default::default();
+        Self { health, host, watch: Watch::new(), view, started, killed }
+    }
+
+    /// A restarted agent reports each process that it does not find as killed.
+    pub fn lose_power(&mut self) {
+        self.killed = self.started.clone();
     }
 
     pub fn run_step(
@@ -49,7 +57,7 @@ impl Agent {
                 reports.push(AgentReport::Exited {
                     instance_id,
                     reason: "exited".into(),
-                    cause: None,
+                    cause: self.killed.contains(&instance_id).then_some(ExitCause::Killed),
                 });
                 continue;
             };

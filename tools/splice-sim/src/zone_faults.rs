@@ -86,7 +86,6 @@ impl World {
             self.wait_for_protection();
             return;
         }
-        // The timeout of a holder is longer within `outage_timeout_ms` of an earlier outage.
         let end_ms = self.environment.now_ms + 6_000;
         while self.environment.now_ms < end_ms || !self.list_unfinished_moves().is_empty() {
             assert!(self.environment.now_ms < end_ms + 30_000, "P7: a move never finishes");
@@ -201,7 +200,12 @@ impl World {
                 gateway.health = health;
             }
         }
-        agents.iter_mut().filter(|it| members.contains(&it.host)).for_each(|it| it.health = health);
+        for agent in agents.iter_mut().filter(|it| members.contains(&it.host)) {
+            agent.health = health;
+            if kind == FaultKind::Crash {
+                agent.lose_power();
+            }
+        }
         for instance in instances.values_mut().filter(|it| members.contains(&it.launch.host)) {
             instance.health = health;
             instance.has_exited |= kind == FaultKind::Crash;
