@@ -94,7 +94,7 @@ impl LocalBenchmark {
     fn create_network(&self, directory: &Path, size: &Size) -> Result<(Network, Topology)> {
         let counts = get_node_counts(size);
         let pool_size = get_address_count(size).unwrap_or(DEFAULT_POOL_SIZE);
-        if !self.uses_lab {
+        if !self.uses_lab && !size.needs_lab() {
             let block = LoopbackBlock::reserve_any()?;
             let topology = block.create_topology(counts, pool_size)?;
             return Ok((Network::Loopback(block), topology));

@@ -16,6 +16,7 @@ use splice_init::topology::{NodeSpec, Role};
 use splice_lab::{
     cleanup::ClusterGuard,
     local_cluster::LocalCluster,
+    manifest::Node,
     namespace::wrap_command,
     process::{Signal, is_member, raise_priority, read_log_tail, send_signal, spawn_member},
 };
@@ -108,6 +109,16 @@ impl Machine {
         raise_priority(child.id());
         clients.push((child, log_file));
         Ok(())
+    }
+
+    pub fn get_directory(&self) -> PathBuf {
+        self.cluster.borrow().directory().to_owned()
+    }
+
+    /// Returns those of the nodes `names` that are running on this machine.
+    pub fn find_nodes(&self, names: &[String]) -> Vec<Node> {
+        let nodes = self.cluster.borrow().list_running_nodes();
+        nodes.into_iter().filter(|node| names.contains(&node.name)).collect()
     }
 
     pub fn has_process(&self, pid: u32) -> bool {

@@ -14,6 +14,7 @@ use splice_init::{
 use crate::{
     binaries::Binaries,
     driver::Steering,
+    fault::assign_zones,
     plan::{Plan, RunSpec},
     workload::{Group, Size, SizeName, Workload},
 };
@@ -104,5 +105,6 @@ pub fn configure_nodes(topology: &mut Topology, size: &Size, settings: &[Setting
         let overrides = toml::toml! { buffer_mib = (i64::try_from(buffer_mib)?) };
         topology.apply_settings(&[Setting::new(Role::Gateway, overrides)])?;
     }
+    assign_zones(topology, size)?;
     topology.apply_settings(settings)
 }

@@ -159,7 +159,11 @@ impl Aggregate {
     /// Computes the figures. Call it once, after the final reports.
     pub fn build_report(&mut self) -> TrafficReport {
         let resets = std::mem::take(&mut self.resets);
-        let (reset_counts, failures) = classify_resets(&resets, &self.faults);
+        let is_replicated = |service: u16| {
+            let service = self.plan.services.get(usize::from(service));
+            service.is_some_and(|it| self.spec.size.groups[it.group].replicas > 0)
+        };
+        let (reset_counts, failures) = classify_resets(&resets, &self.faults, is_replicated);
         self.check_tenures();
         self.record_failures(&failures);
         self.fold_stalls(Micros::MAX);
@@ -178,6 +182,7 @@ impl Aggregate {
             upgrade_stall: get_upgrade_stall(true).select_worse(get_upgrade_stall(false)),
             recovery: self.get_percentiles(Series::Recovery),
             recovery_from_retry: self.get_percentiles(Series::RecoveryFromRetry),
+            failover: self.get_percentiles(Series::Failover),
             scheduling_lag: self.get_percentiles(Series::SchedulingLag),
             clock_error: self.get_percentiles(Series::ClockError),
             datagram_loss: lost_count as f64 / datagram_count.max(1) as f64,

@@ -26,6 +26,9 @@ pub struct TrafficReport {
     /// From the first retry of each such connection that was reset, until it was served.
     #[serde(default)]
     pub recovery_from_retry: Percentiles,
+    /// The samples of `recovery` whose connection stayed on a live gateway.
+    #[serde(default)]
+    pub failover: Percentiles,
     pub scheduling_lag: Percentiles,
     /// Upper bounds, sampled twice a second in each process.
     pub clock_error: Percentiles,

@@ -20,7 +20,7 @@ pub struct ResetCounts {
     pub unexcused: u64,
     /// Those of `unexcused` whose client had not yet received a byte from its service.
     pub failed_dials: u64,
-    /// Caused by `destination_crash` or `backend_cut`.
+    /// Caused by `destination_crash` or `backend_cut`, on a service without a replica.
     pub handover_failed: u64,
     /// On a crashed or paused gateway or source.
     pub excused: u64,
@@ -42,11 +42,15 @@ enum Verdict {
 pub fn classify_resets<'a>(
     resets: &'a [Reset],
     faults: &[FaultRecord],
+    is_replicated: impl Fn(u16) -> bool,
 ) -> (ResetCounts, Vec<&'a Reset>) {
     let mut verdicts = BTreeMap::new();
     for reset in resets {
         let verdict = verdicts.entry(reset.label.id).or_insert(Verdict::Unexcused);
-        *verdict = classify_reset(reset, faults).max(*verdict);
+        *verdict = match classify_reset(reset, faults) {
+            Verdict::HandoverFailed if is_replicated(reset.label.service) => *verdict,
+            other => other.max(*verdict),
+        };
     }
     let count = |verdict| verdicts.values().filter(|&&other| other == verdict).count() as u64;
     let failed_dials: BTreeSet<_> = (resets.iter())
@@ -131,6 +135,14 @@ mod tests {
             let reset = Reset { reader_dial_time, ..build_reset(9 * SECOND) };
             assert_eq!(classify_reset(&reset, &[build_fault(kind, SECOND)]), expected);
         }
+    }
+
+    #[test]
+    fn failed_handover_explains_no_reset_of_a_replicated_service() {
+        let (resets, faults) =
+            ([build_reset(SECOND)], [build_fault(FaultKind::BackendCut, SECOND)]);
+        assert_eq!(classify_resets(&resets, &faults, |_| false).0.handover_failed, 1);
+        assert_eq!(classify_resets(&resets, &faults, |_| true).0.unexcused, 1);
     }
 
     #[test]

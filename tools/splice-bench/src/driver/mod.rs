@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use self::{history::History, moves::MoveRunner, steering::EndpointPublisher};
 use crate::{
     coordinator::{Coordinator, TrafficReport},
-    fault::{FaultRecord, FaultRunner},
+    fault::{FaultRecord, FaultRunner, ProtectionReport},
     linearizability::{HistoryVerdict, check_history},
     progress::create_progress_bar,
     scenario::Scenario,
@@ -57,6 +57,8 @@ pub struct DriverResult {
     pub moves: Vec<MoveSummary>,
     pub faults: Vec<FaultRecord>,
     pub unfired_faults: Vec<String>,
+    #[serde(default)]
+    pub protection: ProtectionReport,
     pub history: HistoryVerdict,
     pub traffic: TrafficReport,
 }
@@ -116,7 +118,13 @@ impl<'a> Driver<'a> {
             Ok(())
         };
         let events = async {
-            tokio::try_join!(run_moves, faults.run_faults(), history.poll_nodes(), follow_endpoints)
+            tokio::try_join!(
+                run_moves,
+                faults.run_faults(),
+                faults.follow_replicas(),
+                history.poll_nodes(),
+                follow_endpoints
+            )
         };
         tokio::select! {
             Err(error) = events => return Err(error),
@@ -136,6 +144,7 @@ impl<'a> Driver<'a> {
             faults: fault_records,
             unfired_faults: faults.list_unfired_faults(),
             traffic: self.coordinator.finish_run().await,
+            protection: faults.build_protection_report().await?,
             history: check_history(history.take_calls()),
         })
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
-use splice_api::{ReplicaState, Service};
+use splice_api::Service;
 use tokio::time::{Instant, interval, sleep, timeout_at};
 
 use super::{FaultRunner, Targets};
@@ -20,7 +20,7 @@ const INSTANCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SERVICE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const READ_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// Hosts under one `host_crash` or `host_pause`.
+/// Hosts under one crash or pause of hosts or a zone.
 pub(super) struct HostLoss<'a> {
     runner: &'a FaultRunner<'a>,
     fault_index: Option<usize>,
@@ -53,17 +53,20 @@ impl<'a> HostLoss<'a> {
         let mut instances = self.runner.coordinator.list_instances_on(self.hosts);
         instances.extend(self.list_forwarded_instances().await);
         for instance in instances {
-            if self.known_instances.insert((instance.host, instance.pid)) {
-                services.entry(instance.service).or_default().push(instance.pid);
+            if self.known_instances.insert((instance.host.clone(), instance.pid)) {
+                services.entry(instance.service).or_default().push((instance.host, instance.pid));
             }
         }
-        let kinds = join_all(services.keys().map(|&service| self.select_kind(service))).await;
-        let announce = |((service, pids), kind)| {
-            let targets = Targets { services: vec![service], ..Targets::default() };
+        let records = if services.is_empty() { Vec::new() } else { self.runner.list_records() };
+        let announce = |(service, instances): (usize, Vec<(String, u32)>)| {
+            let is_excused = self.runner.is_loss_excused(service, self.hosts, &records);
+            let kind = select_kind(self.kind, is_excused);
+            let pids = instances.iter().map(|(_, pid)| *pid).collect();
+            let targets = Targets { services: vec![service], instances, ..Targets::default() };
             let record_index = self.runner.begin_record(self.fault_index, kind, &targets);
             Announcement { service, pids, record_index }
         };
-        services.into_iter().zip(kinds).map(announce).collect()
+        services.into_iter().map(announce).collect()
     }
 
     /// A plain server knows neither its host nor its sidecar, so this asks control.
@@ -124,30 +127,18 @@ impl<'a> HostLoss<'a> {
             }
         }
     }
-
-    /// Returns the fault of a source, which excuses resets, unless a replica protects `service`.
-    /// A replicated service that cannot be read gets no excuse.
-    async fn select_kind(&self, service: usize) -> FaultKind {
-        let scenario = self.runner.scenario;
-        let is_protected = scenario.get_group(service).replicas > 0 && {
-            let request = scenario.client.get(scenario.get_service_path(service));
-            let state = request.timeout(READ_TIMEOUT).send().await.ok();
-            state.is_none_or(|state| is_protected(&state, self.hosts))
-        };
-        match self.kind {
-            kind if is_protected => kind,
-            FaultKind::HostPause => FaultKind::SourcePause,
-            _ => FaultKind::SourceCrash,
-        }
-    }
 }
 
-/// Returns whether the holder or a replica in sync survives the loss of `hosts`, and no target is lost.
-fn is_protected(service: &Service, hosts: &[String]) -> bool {
-    let holder_host = service.holder.iter().map(|holder| &holder.host);
-    let replicas = service.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
-    holder_host.chain(replicas.map(|replica| &replica.host)).any(|host| !hosts.contains(host))
-        && service.target.as_ref().is_none_or(|target| !hosts.contains(&target.host))
+/// Returns the kind under which a crash or pause of an instance is announced: that of a source if it
+/// `is_excused` to reset the service's clients, and otherwise that of a host.
+pub(super) fn select_kind(kind: FaultKind, is_excused: bool) -> FaultKind {
+    use FaultKind::*;
+    match (matches!(kind, HostPause | ZonePause | SourcePause), is_excused) {
+        (true, true) => SourcePause,
+        (true, false) => HostPause,
+        (false, true) => SourceCrash,
+        (false, false) => HostCrash,
+    }
 }
 
 /// Returns whether `service` has a holder, and no instance whose host and process id `is_lost`.

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splice_lab::process::{Signal, send_signal};
 
-use super::{Targets, get_duration_s, network::NetworkFault};
+use super::{Targets, get_duration_s, network::NetworkFault, zone_loss};
 use crate::{
     machine::Machine,
     schedule::RunClock,
@@ -36,6 +36,7 @@ pub struct Injection<'a> {
     killed_nodes: Vec<String>,
     paused_pids: Vec<u32>,
     network_faults: Vec<NetworkFault<'a>>,
+    zone_crash: Option<zone_loss::ZoneCrash<'a>>,
 }
 
 impl<'a> Injection<'a> {
@@ -46,7 +47,7 @@ impl<'a> Injection<'a> {
         targets: &Targets,
     ) -> Result<Self> {
         let (mut killed_nodes, mut paused_pids, mut network_faults) = (vec![], vec![], vec![]);
-        let nodes = targets.nodes.iter();
+        let (nodes, mut zone_crash) = (targets.nodes.iter(), None);
         let instances = targets.instances.iter();
         let instance_pids =
             instances.filter(|(host, pid)| machine.has_instance(host, *pid)).map(|(_, pid)| *pid);
@@ -67,6 +68,8 @@ impl<'a> Injection<'a> {
                     paused_pids.extend(machine.pause_host(name)?);
                 }
             }
+            ZoneCrash => zone_crash = Some(zone_loss::ZoneCrash::apply(machine, targets).await?),
+            ZonePause => paused_pids = zone_loss::pause_nodes(machine, &targets.nodes)?,
             GatewayUpgrade => {
                 for name in nodes {
                     machine.upgrade_gateway(name)?;
@@ -86,7 +89,7 @@ impl<'a> Injection<'a> {
             ServiceReadStop | Rebind => {}
         }
         paused_pids.retain(|pid| send_signal(*pid, Signal::STOP));
-        Ok(Self { machine, killed_nodes, paused_pids, network_faults })
+        Ok(Self { machine, killed_nodes, paused_pids, network_faults, zone_crash })
     }
 
     pub async fn undo(self) -> Result<()> {
@@ -96,6 +99,9 @@ impl<'a> Injection<'a> {
         }
         for network_fault in self.network_faults {
             network_fault.remove().await?;
+        }
+        if let Some(zone_crash) = self.zone_crash {
+            zone_crash.undo().await?;
         }
         for name in &self.killed_nodes {
             self.machine.restart_node(name).await?;

@@ -7,9 +7,11 @@ mod host_loss;
 mod injection;
 mod machine_loss;
 mod network;
+mod protection;
 mod relay;
 mod shaping;
 mod targets;
+mod zone_loss;
 
 use std::{cell::RefCell, collections::HashSet, time::Duration};
 
@@ -22,14 +24,17 @@ use futures_util::{
 pub use injection::InjectionOrder;
 pub use machine_loss::MachineLoss;
 pub use network::GatewayNetwork;
+pub use protection::ProtectionReport;
 use serde::{Deserialize, Serialize};
 use splice_lab::monitoring::fetch_page;
 pub use targets::{Targets, draw_gateways};
 use tokio::{sync::mpsc::UnboundedSender, time::sleep};
+pub use zone_loss::assign_zones;
 
 use self::{
-    host_loss::HostLoss,
+    host_loss::{HostLoss, select_kind},
     injection::Injection,
+    protection::ProtectionMonitor,
     targets::{draw_targets, find_handover_targets, is_eligible, is_instance_fault},
 };
 use crate::{
@@ -80,6 +85,7 @@ pub struct FaultRunner<'a> {
     coordinator: &'a Coordinator,
     injector: Injector<'a>,
     records: RefCell<Vec<(FaultRecord, Option<FaultId>)>>,
+    protection: ProtectionMonitor,
 }
 
 impl FaultRecord {
@@ -107,7 +113,8 @@ impl<'a> FaultRunner<'a> {
             Injector::Inactive => &[],
             _ => scenario.size().faults.as_slice(),
         };
-        Self { scenario, clock, faults, coordinator, injector, records: RefCell::default() }
+        let (records, protection) = Default::default();
+        Self { scenario, clock, faults, coordinator, injector, records, protection }
     }
 
     /// Returns when every fault has been undone, and so never if one has no end.
@@ -204,11 +211,12 @@ impl<'a> FaultRunner<'a> {
             !matches!(fault.kind, FaultKind::Rebind | FaultKind::ServiceReadStop);
         let lead_s = if is_announced_early { ANNOUNCEMENT_LEAD_S } else { 0.0 };
         self.clock.sleep_until(fault.at_s - lead_s).await;
-        let is_host_fault = matches!(fault.kind, FaultKind::HostCrash | FaultKind::HostPause);
-        let hosts = if is_host_fault { &targets.nodes[..] } else { &[] };
+        let is_host_crash = matches!(fault.kind, FaultKind::HostCrash | FaultKind::ZoneCrash);
+        let is_host_pause = matches!(fault.kind, FaultKind::HostPause | FaultKind::ZonePause);
+        let hosts = if is_host_crash || is_host_pause { &targets.nodes[..] } else { &[] };
         let mut host_loss = HostLoss::new(self, Some(index), fault.kind, hosts);
         let announcements = host_loss.announce_services().await;
-        let record_index = self.begin_record(Some(index), fault.kind, &targets);
+        let record_indexes = self.begin_records(index, &targets);
         self.clock.sleep_until(fault.at_s).await;
         let injection = match self.injector {
             Injector::Local(machine) => {
@@ -226,10 +234,12 @@ impl<'a> FaultRunner<'a> {
             self.wait_for_restart(fault.kind, &targets).await
         };
         // After a crash, the cluster may replace a holder only once its agent has returned.
-        let follow_end_s = if fault.kind == FaultKind::HostCrash { MAX_TIME_S } else { end_s };
+        let follow_end_s = if is_host_crash { MAX_TIME_S } else { end_s };
         let [end, follow_end] = [end_s, follow_end_s].map(|it| self.clock.to_instant(it));
         let (result, ()) = tokio::join!(
-            async { undo.await.map(|()| self.end_record(record_index)) },
+            async {
+                undo.await.map(|()| record_indexes.iter().for_each(|&it| self.end_record(it)))
+            },
             host_loss.follow_services(announcements, end, follow_end)
         );
         result
@@ -239,7 +249,7 @@ impl<'a> FaultRunner<'a> {
     async fn wait_for_restart(&self, kind: FaultKind, targets: &Targets) -> Result<()> {
         let scenario = self.scenario;
         match kind {
-            FaultKind::GatewayCrash => {
+            FaultKind::GatewayCrash | FaultKind::ZoneCrash => {
                 let nodes = scenario.topology.nodes.iter();
                 for node in nodes.filter(|node| targets.nodes.contains(&node.name)) {
                     while fetch_page(node.metrics_address(), "/ready").await.is_err() {
@@ -260,6 +270,35 @@ impl<'a> FaultRunner<'a> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns whether the loss of the instances of `service` on `hosts` may reset its clients.
+    fn is_loss_excused(&self, service: usize, hosts: &[String], records: &[FaultRecord]) -> bool {
+        self.scenario.get_group(service).replicas == 0
+            || self.protection.has_lost_both_copies(service, hosts, records)
+    }
+
+    /// Announces the fault at `index` under the kinds that decide which resets it excuses. Returns
+    /// the indexes of its records.
+    fn begin_records(&self, index: usize, targets: &Targets) -> Vec<usize> {
+        let kind = match self.faults[index].kind {
+            FaultKind::ZoneCrash => FaultKind::GatewayCrash,
+            FaultKind::ZonePause => FaultKind::GatewayPause,
+            kind => kind,
+        };
+        if !matches!(kind, FaultKind::SourceCrash | FaultKind::SourcePause) {
+            return vec![self.begin_record(Some(index), kind, targets)];
+        }
+        let records = self.list_records();
+        let sources = targets.services.iter().zip(&targets.instances);
+        let begin_record = |(&service, instance): (&usize, &(String, u32))| {
+            let is_excused =
+                self.is_loss_excused(service, std::slice::from_ref(&instance.0), &records);
+            let (services, instances) = (vec![service], vec![instance.clone()]);
+            let targets = Targets { services, instances, ..Targets::default() };
+            self.begin_record(Some(index), select_kind(kind, is_excused), &targets)
+        };
+        sources.map(begin_record).collect()
     }
 
     /// Announces a fault, and returns the index of its record.

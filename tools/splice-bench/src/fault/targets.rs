@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use splice_api::{Instance, Status, path};
 use splice_init::topology::Role;
 
+use super::zone_loss::find_leader_zone;
 use crate::{
     coordinator::InstanceProcess,
     scenario::Scenario,
@@ -22,6 +23,9 @@ pub struct Targets {
     pub nodes: Vec<String>,
     /// The host and process id of each instance to act on.
     pub instances: Vec<(String, u32)>,
+    /// The zone whose nodes are `nodes`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 /// Returns whether a fault of `kind` acts on instance processes.
@@ -64,11 +68,12 @@ pub async fn draw_targets(
             targets.nodes =
                 hosts.filter(|name| !stopped_nodes.contains(name)).take(count).collect();
         }
+        FaultKind::ZoneCrash | FaultKind::ZonePause => targets = find_leader_zone(scenario).await?,
         kind if is_instance_fault(kind) => {
-            targets.services = services.take(count).collect();
-            for index in &targets.services {
-                let holder = scenario.read_service(*index).await?.holder;
-                targets.instances.extend(holder.and_then(locate_instance));
+            for index in services.take(count) {
+                let instance = scenario.read_service(index).await?.holder.and_then(locate_instance);
+                targets.services.extend(instance.as_ref().map(|_| index));
+                targets.instances.extend(instance);
             }
         }
         _ => targets = draw_gateways(scenario, fault_index).unwrap_or_default(),

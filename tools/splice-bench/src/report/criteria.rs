@@ -76,12 +76,16 @@ pub fn list_goal_misses(median_run: &RunReport, runs: &[RunReport]) -> Vec<Strin
     let find_worst = |get| find_worst_entry(&median_run.driver.traffic.entries, get);
     let upgrade_stall_ms = median_run.driver.traffic.upgrade_stall.p99_ms;
     let reset_count: u64 = runs.iter().map(|run| run.driver.traffic.resets.handover_failed).sum();
+    let needless_count: u64 = runs.iter().map(|run| run.figures.needless_failover_count).sum();
     list_exceeded_limits(&[
         ("stall_p99_ms", find_worst(|entry| entry.goal_stall.p99_ms), goal.stall_p99_ms),
         ("stall_p999_ms", find_worst(|entry| entry.goal_stall.p999_ms), goal.stall_p999_ms),
         ("bystander_p99_ms", figures.bystander_p99_ms, goal.bystander_p99_ms),
         ("connect_p99_ms", figures.connect_p99_ms, goal.connect_p99_ms),
         ("recovery_p99_ms", figures.recovery_p99_ms, goal.recovery_p99_ms),
+        ("failover_p99_ms", figures.failover_p99_ms, goal.failover_p99_ms),
+        ("needless_failover_count", needless_count as f64, goal.needless_failover_count),
+        ("unprotected_max_s", figures.unprotected_max_s, goal.unprotected_max_s),
         ("datagram_loss", figures.datagram_loss, goal.datagram_loss),
         ("upgrade_stall_p99_ms", upgrade_stall_ms, goal.upgrade_stall_p99_ms),
         ("resets.handover_failed", reset_count as f64, Some(0.0)),

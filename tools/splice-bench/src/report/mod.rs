@@ -59,6 +59,10 @@ pub struct Figures {
     pub connect_p99_ms: f64,
     /// 0 unless a gateway or host crashed or paused.
     pub recovery_p99_ms: f64,
+    /// The same over the connections that stayed on a live gateway.
+    pub failover_p99_ms: f64,
+    pub needless_failover_count: u64,
+    pub unprotected_max_s: f64,
     pub datagram_loss: f64,
     pub completion_s: f64,
     /// Unplanned resets, those that a fault excuses included.
@@ -89,6 +93,7 @@ impl Report {
         let find_max = |get| list_values(get).max().unwrap_or_default();
         let figures = Figures {
             resets: list_values(|figures| figures.resets).sum(),
+            needless_failover_count: list_values(|figures| figures.needless_failover_count).sum(),
             wrong_bytes: list_values(|figures| figures.wrong_bytes).sum(),
             misdelivered_bytes: list_values(|figures| figures.misdelivered_bytes).sum(),
             gateway_peak_memory_bytes: find_max(|figures| figures.gateway_peak_memory_bytes),
@@ -187,6 +192,9 @@ impl Figures {
             bystander_p99_ms: find_worst(|entry| entry.bystander.p99_ms),
             connect_p99_ms: find_worst(|entry| entry.connect.p99_ms).max(traffic.connect.p99_ms),
             recovery_p99_ms: traffic.recovery.p99_ms,
+            failover_p99_ms: traffic.failover.p99_ms,
+            needless_failover_count: driver.protection.needless_failover_count,
+            unprotected_max_s: driver.protection.unprotected_max_s,
             datagram_loss: traffic.datagram_loss,
             completion_s: driver.moves.iter().map(|moves| moves.completion_s).fold(0.0, f64::max),
             resets: traffic.resets.unexcused

@@ -48,6 +48,7 @@ pub fn write_run(output: &mut impl Write, run: &RunReport) -> Result<()> {
         ("gateway upgrade", traffic.upgrade_stall),
         ("recovery", traffic.recovery),
         ("  from first retry", traffic.recovery_from_retry),
+        ("  on live gateways", traffic.failover),
         ("probe lateness", traffic.probe_lateness),
         ("connect", traffic.connect),
         ("connect in the ramp", traffic.ramp_connect),
@@ -85,6 +86,16 @@ pub fn write_totals(output: &mut impl Write, run: &RunReport) -> Result<()> {
             output,
             "Resets: {unexcused} unexcused ({failed_dials} of them failed dials), \
              {handover_failed} by a failed handover, {excused} excused by a fault, {planned} planned"
+        )?;
+    }
+    let protection = run.driver.protection;
+    if protection.failover_count > 0 || protection.unprotected_max_s > 0.0 {
+        writeln!(
+            output,
+            "Failovers: {}, {} of them needless; a service was unprotected for at most {:.1} s",
+            protection.failover_count,
+            protection.needless_failover_count,
+            protection.unprotected_max_s
         )?;
     }
     let budget_bytes = run.nodes.values().map(|usage| usage.peaks.budget_bytes).max();

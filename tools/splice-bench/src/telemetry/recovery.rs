@@ -8,13 +8,14 @@ use super::{FaultRecord, INFINITE, Recorder, recorder::Sample, wire::Series};
 use crate::{
     session::ClientLabel,
     time::{Interval, Micros, NEVER},
+    workload::FaultKind,
 };
 
 /// The observations of one client process, from which it derives one sample for each connection.
 #[derive(Default)]
 pub struct RecoveryTracker {
     /// The worst lateness of each connection under each fault, by fault id and connection id.
-    stalls: FxHashMap<(usize, u64), Micros>,
+    stalls: FxHashMap<(usize, u64), (ClientLabel, Micros)>,
     /// By slot, until a dial of that slot is served.
     open_interruptions: FxHashMap<u32, Interruption>,
     ended_interruptions: Vec<Interruption>,
@@ -54,7 +55,8 @@ impl RecoveryTracker {
     pub fn record_message(&mut self, sample: &Sample, faults: &BTreeMap<usize, FaultRecord>) {
         let instant = Interval { start: sample.due, end: sample.due };
         for fault in list_outages(faults, &sample.label, instant) {
-            let stall = self.stalls.entry((fault.id, sample.label.id)).or_default();
+            let (_, stall) =
+                self.stalls.entry((fault.id, sample.label.id)).or_insert((sample.label, 0));
             *stall = sample.lateness.max(*stall);
         }
     }
@@ -64,17 +66,32 @@ impl RecoveryTracker {
         let mut samples = Vec::new();
         let interruptions = self.open_interruptions.into_values().chain(self.ended_interruptions);
         for Interruption { label, silence, first_retry, served_at } in interruptions {
-            let mut outages = list_outages(faults, &label, silence).peekable();
-            let Some(start) = outages.peek().map(|fault| fault.interval.start) else { continue };
-            outages.for_each(|fault| _ = self.stalls.remove(&(fault.id, label.id)));
+            let outages: Vec<_> = list_outages(faults, &label, silence).collect();
+            let Some(start) = outages.first().map(|fault| fault.interval.start) else { continue };
+            outages.iter().for_each(|fault| _ = self.stalls.remove(&(fault.id, label.id)));
             let measure_from =
                 |time| if served_at == NEVER { INFINITE } else { served_at.saturating_sub(time) };
             samples.push((Series::Recovery, measure_from(start)));
+            // These kinds stand for a service that a replica protects.
+            if outages
+                .iter()
+                .all(|it| matches!(it.scope.kind, FaultKind::HostCrash | FaultKind::HostPause))
+            {
+                samples.push((Series::Failover, measure_from(start)));
+            }
             if first_retry < NEVER {
                 samples.push((Series::RecoveryFromRetry, measure_from(first_retry)));
             }
         }
-        samples.extend(self.stalls.into_values().map(|stall| (Series::Recovery, stall)));
+        let gateway_outages: Vec<_> =
+            faults.values().filter(|it| it.is_outage() && !it.scope.gateways.is_empty()).collect();
+        for ((fault_id, _), (label, stall)) in self.stalls {
+            samples.push((Series::Recovery, stall));
+            let interval = faults[&fault_id].interval;
+            let is_gateway_lost = (gateway_outages.iter())
+                .any(|it| it.affects_gateway(label.gateway) && it.interval.overlaps(interval));
+            samples.extend((!is_gateway_lost).then_some((Series::Failover, stall)));
+        }
         samples
     }
 }
@@ -145,5 +162,28 @@ mod tests {
         };
         assert_eq!(list_values(Series::Recovery), [3 * SECOND, 7 * SECOND, INFINITE]);
         assert_eq!(list_values(Series::RecoveryFromRetry), [4 * SECOND]);
+        assert!(list_values(Series::Failover).is_empty());
+    }
+
+    #[test]
+    fn failover_counts_only_the_connections_on_live_gateways() {
+        let scopes =
+            [(FaultKind::GatewayCrash, vec![0], vec![]), (FaultKind::HostCrash, vec![], vec![0])];
+        let faults = (scopes.into_iter().enumerate())
+            .map(|(id, (kind, gateways, services))| {
+                let scope = FaultScope { kind, gateways, services, share: 0.0 };
+                (id, FaultRecord { id, scope, interval: Interval { start: 0, end: 5 * SECOND } })
+            })
+            .collect();
+        let mut tracker = RecoveryTracker::default();
+        for (gateway, lateness) in [(0, 4 * SECOND), (1, SECOND)] {
+            let label = create_label(gateway.into(), gateway);
+            let sample =
+                Sample { label, origin_gateway: None, is_dial: false, due: SECOND, lateness };
+            tracker.record_message(&sample, &faults);
+        }
+        let mut samples = tracker.into_samples(&faults);
+        samples.retain(|(series, _)| *series == Series::Failover);
+        assert_eq!(samples, [(Series::Failover, SECOND)]);
     }
 }

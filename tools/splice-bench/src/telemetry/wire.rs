@@ -133,6 +133,8 @@ pub enum Series {
     Recovery,
     /// From the first retry of each such connection that was reset.
     RecoveryFromRetry,
+    /// The samples of `Recovery` whose connection stayed on a live gateway, or should have.
+    Failover,
 }
 
 /// The stall of one connection in one move, as far as one end saw it.

@@ -40,6 +40,9 @@ pub struct Goal {
     pub datagram_loss: Option<f64>,
     pub upgrade_stall_p99_ms: Option<f64>,
     pub recovery_p99_ms: Option<f64>,
+    pub failover_p99_ms: Option<f64>,
+    pub needless_failover_count: Option<f64>,
+    pub unprotected_max_s: Option<f64>,
 }
 
 /// Selects one of a workload's size tables.

@@ -1,5 +1,7 @@
 //! The `[small]` and `[fleet]` tables: cluster size, groups, moves, surges and faults.
 
+use std::num::NonZeroUsize;
+
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,9 @@ pub struct Size {
     pub gateways: usize,
     pub hosts: usize,
     pub control_nodes: usize,
+    /// The number of failure domains, which the nodes of each role join in turn.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub zones: Option<NonZeroUsize>,
     pub services: usize,
     pub instances: Option<usize>,
     pub connections: usize,
@@ -34,6 +39,14 @@ pub struct Size {
     pub surges: Vec<Surge>,
     #[serde(default)]
     pub faults: Vec<Fault>,
+}
+
+impl Size {
+    /// Returns whether a run on one machine needs the namespace lab, which alone can drop the resets
+    /// of killed processes.
+    pub fn needs_lab(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::ZoneCrash)
+    }
 }
 
 /// Services that share a profile.
@@ -216,6 +229,8 @@ pub enum FaultKind {
     GatewayUpgrade,
     HostCrash,
     HostPause,
+    ZoneCrash,
+    ZonePause,
 }
 
 /// The step of a handover that triggers a fault.

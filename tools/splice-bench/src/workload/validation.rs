@@ -167,6 +167,8 @@ fn validate_surge(surge: &Surge, size: &Size) -> Result<()> {
 
 fn validate_fault(fault: &Fault, size: &Size) -> Result<()> {
     check_group_name(fault.group.as_ref(), size)?;
+    let is_zone_fault = matches!(fault.kind, FaultKind::ZoneCrash | FaultKind::ZonePause);
+    ensure!(!is_zone_fault || size.zones.is_some(), "a zone fault needs zones");
     check_quantities(&[
         ("at_s", fault.at_s),
         ("for_s", fault.for_s.unwrap_or_default()),
