@@ -46,6 +46,10 @@ pub const SERVICE_RESTART: &str = "/v1/services/{name}/restart";
 /// POST `JoinTokenRequest`: `JoinToken`. DELETE revokes all of the service's tokens: `Committed`.
 pub const SERVICE_JOIN_TOKENS: &str = "/v1/services/{name}/join-tokens";
 
+/// GET: `Vec<Ban>`. POST `AddBansRequest`: `Committed`.
+pub const BANS: &str = "/v1/bans";
+/// POST `RemoveBansRequest`: `Committed`.
+pub const BAN_REMOVALS: &str = "/v1/ban-removals";
 /// GET: each `ServiceTemplate` by name.
 pub const TEMPLATES: &str = "/v1/templates";
 /// PUT `ServiceTemplate`: `Committed`. DELETE: `Committed`.

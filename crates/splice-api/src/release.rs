@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Release([u16; 3]);
 
 impl Release {
-    /// Earlier releases cannot parse a `udp://` URL.
+    /// Earlier releases cannot parse a `udp://` URL, and ignore bans.
     pub const FIRST_WITH_UDP: Self = Self([0, 5, 0]);
 
     /// Returns the release of this build.

@@ -70,6 +70,8 @@ pub struct GatewayView {
     /// A service in `services` or `removed_services` has no fence unless it has one here.
     #[serde(default)]
     pub fences: Vec<RouteFence>,
+    #[serde(default, skip_serializing_if = "crate::BanChanges::is_empty")]
+    pub bans: crate::BanChanges,
 }
 
 /// What the gateways of a group share.

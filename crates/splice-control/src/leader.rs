@@ -94,8 +94,11 @@ impl Consensus {
         let version = self.get_format_version().await?;
         let command = command.restrict_to_version(version)?;
         self.replica.map.read().await.check_command(&command)?;
-        if command.has_udp_url() {
-            self.read_scheduler(crate::udp_support::check_node_releases).await??;
+        if let Some(feature) = command.find_version_5_feature() {
+            self.read_scheduler(|scheduler, map, now_ms| {
+                crate::node_releases::check_node_releases(feature, scheduler, map, now_ms)
+            })
+            .await??;
         }
         if matches!(command, Command::RegisterGateway { .. } | Command::RegisterHost { .. }) {
             self.confirm_leadership().await?;

@@ -27,6 +27,7 @@ mod member_calls;
 mod membership;
 mod metrics;
 mod node;
+mod node_releases;
 mod observer;
 mod old_disk;
 mod planning;
@@ -39,7 +40,6 @@ mod server;
 mod startup;
 mod storage;
 mod ticket_keys;
-mod udp_support;
 
 pub use api::build_openapi_document;
 pub use bootstrap::{Recovery, bootstrap_cluster, recover_node};

@@ -8,9 +8,16 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
+    time::Instant,
 };
 
+use ipnet::IpNet;
 use parking_lot::Mutex;
+
+use crate::{
+    close::CloseReason,
+    prefix_limits::{PrefixLimiter, PrefixLimits, PrefixPermit},
+};
 
 /// Standard streams, control connections, metrics scrapes and certificate files.
 const UNCOUNTED_PER_PROCESS: usize = 32;
@@ -23,6 +30,8 @@ const PRESSURE_DIVISOR: usize = 8;
 const SOURCE_SHARE_DIVISOR: usize = 8;
 /// One IPv6 subscriber commonly has a whole prefix of this length.
 const IPV6_SOURCE_PREFIX_LEN: u32 = 48;
+
+type Clock = fn() -> Instant;
 
 /// The capacity of one gateway process, shared by its threads.
 #[derive(Default)]
@@ -39,6 +48,7 @@ pub struct Admission {
     pub listeners: Counter,
     tcp_clients: SourceCounter,
     quic_clients: SourceCounter,
+    prefix_limiter: Option<(Arc<PrefixLimiter>, Clock)>,
     descriptor_limit: usize,
     client_descriptor_limit: usize,
     is_accepting: AtomicBool,
@@ -53,6 +63,18 @@ pub enum Refusal {
     QuicLimit,
     #[error("the gateway is nearly full, and this address has {0} connections")]
     SourceShare(usize),
+    #[error("{0} has limits.max_connections_per_prefix connections")]
+    PrefixConnections(IpNet),
+    #[error("{0} exceeds limits.max_new_connections_per_prefix_per_s")]
+    PrefixRate(IpNet),
+}
+
+impl Refusal {
+    /// Returns `None` if the gateway's own capacity is the cause.
+    pub fn to_close_reason(self) -> Option<CloseReason> {
+        matches!(self, Self::PrefixConnections(_) | Self::PrefixRate(_))
+            .then_some(CloseReason::PrefixLimit)
+    }
 }
 
 /// Counts the [`Permit`]s that exist. Clones share the count.
@@ -70,6 +92,7 @@ pub struct SourceCounter(Arc<(AtomicUsize, Mutex<SourceCounts>)>);
 pub struct SourcePermit {
     counter: SourceCounter,
     source: Source,
+    _prefix_permit: Option<Box<PrefixPermit>>,
 }
 
 /// The addresses that share one fair share: an IPv4 address, or an IPv6 prefix.
@@ -90,6 +113,25 @@ impl Admission {
         Self { descriptor_limit, client_descriptor_limit, ..Self::default() }
     }
 
+    pub fn with_prefix_limits(self, limits: PrefixLimits, read_clock: Clock) -> Self {
+        Self { prefix_limiter: PrefixLimiter::new(limits).zip(Some(read_clock)), ..self }
+    }
+
+    /// Returns whether a QUIC client at `ip` must first prove that address. Forged packets then
+    /// leave its prefix half of each limit.
+    pub fn needs_address_validation(&self, ip: IpAddr) -> bool {
+        self.prefix_limiter
+            .as_ref()
+            .is_some_and(|(it, read_clock)| it.is_half_used(ip, read_clock()))
+    }
+
+    fn admit_prefix(&self, ip: IpAddr, mut permit: SourcePermit) -> Result<SourcePermit, Refusal> {
+        if let Some((limiter, read_clock)) = &self.prefix_limiter {
+            permit._prefix_permit = Some(Box::new(limiter.admit_connection(ip, read_clock())?));
+        }
+        Ok(permit)
+    }
+
     /// Returns false before the first map, and during a drain.
     pub fn is_accepting(&self) -> bool {
         self.is_accepting.load(Ordering::Acquire)
@@ -101,7 +143,7 @@ impl Admission {
 
     /// Counts the descriptor of a TCP client that connects from `ip`.
     pub fn admit_client(&self, ip: IpAddr) -> Result<SourcePermit, Refusal> {
-        self.admit_descriptor(ip, self.tcp_clients.get_source_count(ip))
+        self.admit_prefix(ip, self.admit_descriptor(ip, self.tcp_clients.get_source_count(ip))?)
     }
 
     /// Counts the descriptor of a load balancer's connection, whose client is not known yet.
@@ -119,7 +161,10 @@ impl Admission {
 
     /// Counts the descriptor of a TCP client that an earlier process has admitted.
     pub fn inherit_client(&self, ip: IpAddr) -> SourcePermit {
-        self.tcp_clients.acquire_permit(ip)
+        let mut permit = self.tcp_clients.acquire_permit(ip);
+        permit._prefix_permit = (self.prefix_limiter.as_ref())
+            .map(|(it, read_clock)| it.inherit_connection(ip, read_clock()).into());
+        permit
     }
 
     /// Returns the number of TCP and QUIC connections, whether routed or not.
@@ -137,7 +182,8 @@ impl Admission {
         let permit = self.quic_clients.acquire_permit(ip);
         let free_count =
             max_count.checked_sub(self.quic_clients.get_count()).ok_or(Refusal::QuicLimit)?;
-        check_source_share(held_count, free_count, max_count).map(|()| permit)
+        check_source_share(held_count, free_count, max_count)?;
+        self.admit_prefix(ip, permit)
     }
 
     /// Returns whether even a TCP client from a new source would be refused.
@@ -202,7 +248,7 @@ impl SourceCounter {
         let (total_count, source_counts) = &*self.0;
         total_count.fetch_add(1, Ordering::Relaxed);
         source_counts.lock().increment_count(ip.into());
-        SourcePermit { counter: self.clone(), source: ip.into() }
+        SourcePermit { counter: self.clone(), source: ip.into(), _prefix_permit: None }
     }
 
     pub fn get_count(&self) -> usize {

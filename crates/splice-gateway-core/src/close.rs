@@ -31,6 +31,10 @@ pub enum CloseReason {
     ConnectTimeout,
     /// The client stopped reading the last bytes of a connection that the service had closed.
     LingerTimeout,
+    /// An operator has banned the client's address.
+    Banned,
+    /// The client's prefix is at an operator's limit.
+    PrefixLimit,
     /// The client of a UDP flow sent nothing for the idle timeout.
     IdleTimeout,
     /// A newer UDP flow displaced this unconfirmed one.
@@ -76,6 +80,7 @@ impl CloseReason {
         match self {
             Self::Aborted(reason) => reason,
             Self::DescriptorLimit => AbortReason::BudgetExhausted,
+            Self::Banned => AbortReason::Client(0),
             _ => AbortReason::ClientTimeout,
         }
     }

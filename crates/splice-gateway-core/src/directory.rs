@@ -27,6 +27,7 @@ pub struct Directory {
     /// Any of their addresses may become one of `public_ips`, by an evacuation.
     movable_networks: Vec<ipnet::IpNet>,
     entries: RwLock<Entries>,
+    pub bans: Arc<crate::Bans>,
     certificate_check: OnceLock<CertificateCheck>,
 }
 
@@ -86,6 +87,7 @@ impl Directory {
             public_ips: ips.collect(),
             movable_networks: Vec::new(),
             entries: RwLock::default(),
+            bans: Arc::default(),
             certificate_check: OnceLock::new(),
         }
     }

@@ -10,12 +10,13 @@ use ipnet::IpNet;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use splice_api::{
-    GatewayGroup, GatewayInventory, GatewayService, GatewayView, ListenUrl, MIN_RESTORED_VERSION,
-    WatchEvent,
+    BanChanges, GatewayGroup, GatewayInventory, GatewayService, GatewayView, ListenUrl,
+    MIN_RESTORED_VERSION, WatchEvent,
 };
 use splice_proto::id::{Generation, Incarnation, InstanceId, MapVersion, ServiceId};
 
 use crate::{
+    bans::{BanSet, Bans},
     directory::{Directory, Entries},
     fences::Fences,
     service::{Balancer, Service},
@@ -59,6 +60,8 @@ pub struct MapUpdate {
     pub(crate) has_url_changes: bool,
     /// The time over which a paced drain closes the clients.
     pub(crate) drain_period: Option<Duration>,
+    pub(crate) bans: Arc<Bans>,
+    pub(crate) added_bans: BanSet,
 }
 
 /// A listen URL that needs a socket from now on, or no longer does.
@@ -95,7 +98,8 @@ impl ServiceTable {
                 let known: BTreeSet<_> =
                     self.services.keys().chain(self.fences.iter_service_ids()).collect();
                 let removed = known.into_iter().filter(|id| !listed.contains(id));
-                GatewayView { removed_services: removed.copied().collect(), ..view }
+                let bans = BanChanges { is_complete: true, ..view.bans };
+                GatewayView { removed_services: removed.copied().collect(), bans, ..view }
             }
             WatchEvent::Delta { view, .. } => view,
             WatchEvent::Keepalive { .. } => GatewayView::default(),
@@ -129,6 +133,7 @@ impl ServiceTable {
             self.update_service(entry, &mut entries);
         }
         drop(entries);
+        let added_bans = directory.bans.apply_changes(view.bans);
         self.group = view.group.or(self.group.take());
         let peer =
             self.group.iter().flat_map(|it| &it.peers).find(|it| it.incarnation == incarnation);
@@ -141,7 +146,7 @@ impl ServiceTable {
             has_url_changes: !self.url_changes.is_empty(),
             ..MapUpdate::default()
         });
-        self.build_update(changed_services)
+        self.build_update(changed_services, added_bans)
     }
 
     /// Returns an update that dials a few holders until the next delta, unless they are dialled.
@@ -154,7 +159,7 @@ impl ServiceTable {
         }
         ids.iter().for_each(|&id| self.set_suspected(id, true));
         self.witness_ids = ids.clone();
-        Some(self.build_update(ids))
+        Some(self.build_update(ids, BanSet::default()))
     }
 
     /// Returns the view as control has sent it.
@@ -164,6 +169,7 @@ impl ServiceTable {
             services: self.services.values().map(|(_, entry)| entry.clone()).collect(),
             removed_services: Vec::new(),
             fences: self.fences.list_fences(),
+            bans: BanChanges { added: self.directory.bans.list_keys(), ..BanChanges::default() },
         }
     }
 
@@ -271,13 +277,20 @@ impl ServiceTable {
         };
     }
 
-    fn build_update(&self, changed_services: Vec<ServiceId>) -> Arc<MapUpdate> {
+    fn build_update(&self, changed_services: Vec<ServiceId>, added_bans: BanSet) -> Arc<MapUpdate> {
         let suspects = (changed_services.iter().filter(|id| self.suspects.contains(id)))
             .map(|id| self.services[id].0.assign_worker())
             .map(|lease| (lease.service.clone(), lease.worker_index))
             .collect();
         let private_networks = self.latest.private_networks.clone();
-        Arc::new(MapUpdate { private_networks, changed_services, suspects, ..*self.latest })
+        Arc::new(MapUpdate {
+            private_networks,
+            changed_services,
+            suspects,
+            bans: self.directory.bans.clone(),
+            added_bans,
+            ..*self.latest
+        })
     }
 
     fn replace_urls(

@@ -2,7 +2,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
     thread,
 };
@@ -109,6 +109,13 @@ pub struct Limits {
     pub max_handshakes: Option<usize>,
     /// QUIC and WebTransport connections. They need no descriptor, so nothing else bounds them.
     pub max_quic_connections: usize,
+    /// TCP and QUIC connections from one client prefix. Default: no limit but the fair share.
+    pub max_connections_per_prefix: Option<NonZeroU32>,
+    /// New ones a second, which may all arrive at once. Default: no limit.
+    pub max_new_connections_per_prefix_per_s: Option<NonZeroU32>,
+    /// The length of the prefixes that those two limits count.
+    pub ipv4_prefix_length: u8,
+    pub ipv6_prefix_length: u8,
     /// Descriptors that clients cannot use, so that links can. Default: 1/16 of the limit.
     pub reserved_descriptors: Option<usize>,
     /// `SO_RCVBUF` and `SO_SNDBUF` of a client socket that is not in a bulk transfer.
@@ -202,6 +209,8 @@ impl Config {
             ("udp.max_unconfirmed_flows", udp.max_unconfirmed_flows as u64, 1..=1 << 24),
             ("udp.new_flows_per_s", udp.new_flows_per_s.into(), 1..=1 << 24),
             ("udp.new_flows_per_source_per_s", udp.new_flows_per_source_per_s.into(), 1..=1 << 24),
+            ("limits.ipv4_prefix_length", limits.ipv4_prefix_length.into(), 0..=32),
+            ("limits.ipv6_prefix_length", limits.ipv6_prefix_length.into(), 0..=128),
             ("timeouts.handshake_ms", timeouts.handshake_ms, 1..=HOUR_MS),
             ("timeouts.connect_ms", timeouts.connect_ms, 1..=HOUR_MS),
             ("timeouts.keepalive_ms", timeouts.keepalive_ms, 1000..=HOUR_MS),
@@ -277,11 +286,26 @@ impl Default for Config {
     }
 }
 
+impl Limits {
+    pub(crate) fn get_prefix_limits(&self) -> splice_gateway_core::PrefixLimits {
+        splice_gateway_core::PrefixLimits {
+            max_connections: self.max_connections_per_prefix,
+            max_connections_per_s: self.max_new_connections_per_prefix_per_s,
+            ipv4_prefix_len: self.ipv4_prefix_length,
+            ipv6_prefix_len: self.ipv6_prefix_length,
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
             max_handshakes: None,
             max_quic_connections: 200_000,
+            max_connections_per_prefix: None,
+            max_new_connections_per_prefix_per_s: None,
+            ipv4_prefix_length: 32,
+            ipv6_prefix_length: 64,
             reserved_descriptors: None,
             client_socket_buffer_bytes: 64 * 1024,
             close_logs_per_s: 100,

@@ -156,6 +156,7 @@ pub enum Command {
         key_id: String,
     },
     UpdateOutbound(#[serde(with = "As::<Stored>")] splice_api::OutboundUpdate),
+    Ban(crate::BanCommand),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

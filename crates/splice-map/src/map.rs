@@ -26,6 +26,7 @@ pub struct RouteMap {
     pub(crate) index: Index,
     pub(crate) group_changes: ChangeLogs<ServiceId>,
     pub(crate) host_changes: ChangeLogs<InstanceId>,
+    pub(crate) ban_changes: ChangeLogs<splice_api::BanKey>,
 }
 
 /// What watchers could see of a service before a change.
@@ -74,13 +75,15 @@ impl RouteMap {
         }
         let group_changes = ChangeLogs::new(cluster.version);
         let host_changes = ChangeLogs::new(cluster.version);
-        Self { cluster, services, index, group_changes, host_changes }
+        let ban_changes = ChangeLogs::new(cluster.version);
+        Self { cluster, services, index, ban_changes, group_changes, host_changes }
     }
 
     /// Makes the next event of every gateway and agent a snapshot.
     pub(crate) fn reset_change_logs(&mut self) {
         self.group_changes = ChangeLogs::new(self.version());
         self.host_changes = ChangeLogs::new(self.version());
+        self.ban_changes = ChangeLogs::new(self.version());
     }
 
     pub(crate) fn find_service(&self, name: &str) -> Result<&ServiceRecord, ApiError> {

@@ -40,6 +40,7 @@ impl RouteMap {
             since.and_then(|since| self.group_changes.get_changes(group_name, since))
         else {
             view.group = Some(self.describe_group(group));
+            view.bans = self.get_ban_changes(None);
             view.services = (self.services.values())
                 .filter(|service| !service.is_deleted && service.spec.group_name() == group_name)
                 .map(|service| describe_gateway_service(service, &self.cluster))
@@ -52,6 +53,7 @@ impl RouteMap {
         };
         view.group =
             (Some(self.get_settings_version()) > since).then(|| self.describe_group(group));
+        view.bans = self.get_ban_changes(since);
         for service_id in changes {
             view.fences.extend(self.services.get(&service_id).and_then(|it| it.describe_fence()));
             match self.services.get(&service_id).filter(|service| !service.is_deleted) {

@@ -1,6 +1,7 @@
 //! Operator commands. Each is a thin client of the control API.
 
 mod apply;
+mod ban;
 mod cluster;
 mod dashboard;
 mod endpoints;
@@ -45,6 +46,9 @@ pub enum OperatorCommand {
     Dashboard(dashboard::DashboardArguments),
     /// Show the connections, messages and CPU use of each service.
     Top(top::TopArguments),
+    /// Keep client addresses away from every gateway.
+    #[command(subcommand)]
+    Ban(ban::BanCommand),
     /// Define the templates from which matchmakers create services.
     #[command(subcommand)]
     Template(template::TemplateCommand),
@@ -121,6 +125,7 @@ async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result
         OperatorCommand::Status => status::print_status(session).await,
         OperatorCommand::Dashboard(arguments) => dashboard::run_command(session, arguments).await,
         OperatorCommand::Top(arguments) => top::run_command(session, arguments).await,
+        OperatorCommand::Ban(command) => ban::run_command(session, command).await,
         OperatorCommand::Template(command) => template::run_command(session, command).await,
         OperatorCommand::Service(command) => service::run_command(session, command).await,
         OperatorCommand::Apply(arguments) => apply::run_command(session, arguments).await,

@@ -22,6 +22,7 @@ use crate::node::Node;
 
 mod access;
 mod affinity;
+mod bans;
 mod body;
 mod call;
 mod cluster;
@@ -120,6 +121,9 @@ fn register_endpoints() -> Registry {
             Put GATEWAY_PACED_DRAIN nodes::start_paced_drain, "Drain a gateway and close its connections";
             Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
 
+            Post BANS bans::add_bans, "Refuse client prefixes, and reset their connections";
+            Post BAN_REMOVALS bans::remove_bans, "End bans";
+
             Post KEYS keys::admit_key, "Admit a new key of a revoked name";
             Post REVOCATIONS keys::revoke_keys, "Revoke a key, or the keys of a subject";
             Post MEMBERS cluster::add_member, "Add a control node";
@@ -142,6 +146,7 @@ fn register_endpoints() -> Registry {
             Get ZONES zones::list_zones, "List failure domains";
             Get STATUS cluster::get_status, "Get the state of the cluster";
             Get AUDIT cluster::list_audit, "List recent changes and who made them";
+            Get BANS bans::list_bans, "List the banned client prefixes";
             Get KEYS keys::list_keys, "List the keys of nodes and operators";
             Get MEMBERS cluster::list_members, "List control nodes";
             Post DASHBOARD_SESSIONS dashboard::create_session, "Create a link to the dashboard";

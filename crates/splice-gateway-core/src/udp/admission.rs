@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Destination, Service,
     admission::{Source, check_source_share},
+    rate::Rate,
 };
 
 const BURST_DURATION: Duration = Duration::from_secs(10);
@@ -52,10 +53,6 @@ struct Group {
     rate: Rate,
 }
 
-/// The generic cell rate algorithm: the time at which the events so far are paid off.
-#[derive(Default, Clone, Copy)]
-struct Rate(Option<Instant>);
-
 impl FlowAdmission {
     pub fn new(resources: Arc<FlowResources>) -> Self {
         let (groups, source_rates, hasher) = Default::default();
@@ -84,14 +81,19 @@ impl FlowAdmission {
             return Err(DropReason::FormerOwner);
         }
         let service = service.ok_or(DropReason::NoService)?;
+        if directory.bans.is_banned(client_address.ip(), Some(service.id)) {
+            return Err(DropReason::Banned);
+        }
         if !admission.is_accepting() {
             return Err(DropReason::Draining);
         }
 
         let (group_key, empty_group) = ((service.id, public_address.port()), Group::default());
         let group = self.groups.get(&group_key).unwrap_or(&empty_group);
-        let service_rate =
-            group.rate.add_event(options.new_flows_per_s, now).ok_or(DropReason::ServiceRate)?;
+        let service_rate = group
+            .rate
+            .add_event(options.new_flows_per_s, BURST_DURATION, now)
+            .ok_or(DropReason::ServiceRate)?;
         // Near the limit, a large service only replaces its flows, so that others keep some space.
         let free_count = options.max_flows.saturating_sub(flows.get_count());
         let has_space = free_count > 0
@@ -104,7 +106,8 @@ impl FlowAdmission {
         if ended_flow.is_none_or(|flow| flow.return_path != ReturnPath::Confirmed) {
             let rate_per_s = options.new_flows_per_source_per_s;
             let rate = self.get_source_rate(path, service.id);
-            *rate = rate.add_event(rate_per_s, now).ok_or(DropReason::SourceRate)?;
+            *rate =
+                rate.add_event(rate_per_s, BURST_DURATION, now).ok_or(DropReason::SourceRate)?;
         }
         self.groups.entry(group_key).or_default().rate = service_rate;
         Ok(Grant { service, destination, evicted_key })
@@ -141,14 +144,6 @@ impl FlowAdmission {
         self.source_rates.resize(SOURCE_RATE_COUNT, Rate::default());
         let hash = self.hasher.hash_one((Source::from(path.client_address.ip()), service_id));
         &mut self.source_rates[hash as usize % SOURCE_RATE_COUNT]
-    }
-}
-
-impl Rate {
-    /// Returns the rate after one more event, unless that would exceed the burst.
-    fn add_event(self, events_per_s: u32, now: Instant) -> Option<Self> {
-        let time = self.0.map_or(now, |time| time.max(now)) + Duration::from_secs(1) / events_per_s;
-        (time <= now + BURST_DURATION).then_some(Self(Some(time)))
     }
 }
 

@@ -62,6 +62,7 @@ pub enum DropReason {
     NoService,
     /// The flow belongs to an earlier owner of the address.
     FormerOwner,
+    Banned,
     Draining,
     SourceRate,
     ServiceRate,

@@ -19,6 +19,7 @@ use super::WorkerCore;
 use crate::{
     action::{Action, ClientEvent, Observation},
     backend::BackendClass,
+    bans::BanSet,
     close::{CloseReason, CloseRecord},
     final_input::{FinalInputBudget, FinalInputCharge},
     key::{ClientKey, ServiceKey, StreamKey, TunnelKey},
@@ -69,6 +70,13 @@ pub(super) enum Phase {
     Failed,
 }
 
+impl<L> Client<L> {
+    /// Returns `None` during the handshake, after which a request may select another service.
+    fn get_selected_service_id(&self) -> Option<splice_proto::id::ServiceId> {
+        self.service.as_ref().filter(|_| !matches!(self.phase, Phase::Handshaking)).map(|it| it.id)
+    }
+}
+
 impl<L: Copy> WorkerCore<L> {
     /// Adds a client whose handshake may be unfinished, and dials its likely service meanwhile. The
     /// driver keeps the client's `Lease`, and must call [`Self::close_client`] in the end. A UDP
@@ -111,6 +119,9 @@ impl<L: Copy> WorkerCore<L> {
             return;
         };
         client.service = Some(service.clone());
+        if self.map.bans.is_banned(client.address.ip(), Some(service.id)) {
+            return self.fail_client(key, CloseReason::Banned);
+        }
         let class = BackendClass::new(info.protocol, info.public_address.port());
         let Some(service) = self.follow_service(service, class) else {
             return self.fail_client(key, AbortReason::ServiceDeleted.into());
@@ -121,10 +132,24 @@ impl<L: Copy> WorkerCore<L> {
         self.open_waiting_clients(service);
     }
 
-    /// Sets the address for the close log, after a client has migrated.
+    /// Records the address to which a client has migrated, and fails the client if it is banned.
     pub fn set_client_address(&mut self, key: ClientKey, address: SocketAddr) {
-        if let Some(client) = self.clients.get_mut(key) {
-            client.address = address;
+        let Some(client) = self.clients.get_mut(key) else { return };
+        client.address = address;
+        if self.map.bans.is_banned(address.ip(), client.get_selected_service_id()) {
+            self.fail_client(key, CloseReason::Banned);
+        }
+    }
+
+    pub(super) fn fail_banned_clients(&mut self, bans: &BanSet) {
+        if bans.is_empty() {
+            return;
+        }
+        let clients = (self.clients.iter()).filter(|(_, client)| {
+            bans.is_banned(client.address.ip(), client.get_selected_service_id())
+        });
+        for key in clients.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.fail_client(key, CloseReason::Banned);
         }
     }
 

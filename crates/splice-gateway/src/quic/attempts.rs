@@ -156,7 +156,9 @@ impl QuicDriver {
         let permit = match admission.admit_quic_client(address.ip(), max_count) {
             Ok(permit) => permit,
             Err(refusal) => {
-                let record = CloseRecord::new(AbortReason::BudgetExhausted.into(), address);
+                let reason =
+                    refusal.to_close_reason().unwrap_or(AbortReason::BudgetExhausted.into());
+                let record = CloseRecord::new(reason, address);
                 recorder.record_close(record.with_detail(refusal));
                 return self.refuse_attempt(incoming, datagram);
             }
@@ -212,14 +214,17 @@ impl QuicDriver {
     /// Returns `incoming` if the attempt may proceed.
     fn enforce_limits(&mut self, incoming: Incoming, datagram: &Datagram) -> Option<Incoming> {
         let handshake_count = self.resources.admission.quic_handshakes.get_count();
-        let address_count = self
-            .resources
-            .admission
-            .quic_handshakes
-            .get_source_count(datagram.path.client_address.ip());
+        let address = datagram.path.client_address;
+        let address_count = self.resources.admission.quic_handshakes.get_source_count(address.ip());
         if !self.resources.admission.is_accepting() {
             self.refuse_attempt(incoming, datagram);
-        } else if self.needs_retry() && !incoming.remote_address_validated() {
+        } else if self.resources.directory.bans.is_banned(address.ip(), None) {
+            self.resources.recorder.record_close(CloseRecord::new(CloseReason::Banned, address));
+            self.refuse_attempt(incoming, datagram);
+        } else if (self.needs_retry()
+            || self.resources.admission.needs_address_validation(address.ip()))
+            && !incoming.remote_address_validated()
+        {
             self.send_retry(incoming, datagram.listener);
         } else if address_count + handshake_count >= self.max_handshakes {
             // An address never holds more handshakes than it leaves free. Its clients retransmit.

@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
+    net::IpAddr,
     os::fd::AsRawFd,
     rc::Rc,
     sync::Arc,
@@ -11,7 +12,7 @@ use std::{
 
 use mio::{Interest, Registry, unix::SourceFd};
 use slotmap::SlotMap;
-use splice_gateway_core::{Admission, CloseReason, CloseRecord, Directory};
+use splice_gateway_core::{Admission, CloseReason, CloseRecord, Directory, Refusal, SourcePermit};
 use splice_io::socket::set_buffer_size;
 
 use super::{
@@ -149,13 +150,13 @@ impl Acceptor {
         };
         let source_ip = client_address.ip().to_canonical();
         let is_balancer = self.proxy_protocol_sources.iter().any(|it| it.contains(&source_ip));
-        let admit_source =
-            if is_balancer { Admission::admit_balancer } else { Admission::admit_client };
-        let _permit = match admit_source(&self.admission, source_ip) {
+        let admission = match is_balancer {
+            true => self.admission.admit_balancer(source_ip).map_err(describe_refusal),
+            false => admit_client(&self.admission, &self.directory, source_ip),
+        };
+        let _permit = match admission {
             Ok(permit) => permit,
-            Err(refusal) => {
-                return refuse_client(CloseReason::DescriptorLimit, refusal.to_string());
-            }
+            Err((reason, detail)) => return refuse_client(reason, detail),
         };
         let is_wildcard = listener.address.ip().is_unspecified();
         let public_address = if is_wildcard { socket.local_addr()? } else { listener.address };
@@ -181,4 +182,20 @@ impl Acceptor {
             _ => return refuse_client(CloseReason::NoService, public_address.to_string()),
         }))
     }
+}
+
+/// Admits a TCP client at `ip`, or returns the reason and the detail of its refusal.
+pub(super) fn admit_client(
+    admission: &Admission,
+    directory: &Directory,
+    ip: IpAddr,
+) -> Result<SourcePermit, (CloseReason, String)> {
+    if directory.bans.is_banned(ip, None) {
+        return Err((CloseReason::Banned, "banned from every service".to_owned()));
+    }
+    admission.admit_client(ip).map_err(describe_refusal)
+}
+
+fn describe_refusal(refusal: Refusal) -> (CloseReason, String) {
+    (refusal.to_close_reason().unwrap_or(CloseReason::DescriptorLimit), refusal.to_string())
 }

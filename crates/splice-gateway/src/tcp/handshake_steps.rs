@@ -60,6 +60,8 @@ pub(super) enum Step {
     /// The PROXY header has been read, and may name the client.
     Proxied(TcpStream, Option<SocketAddr>),
     NoService(String),
+    /// The client that the PROXY header names is not admitted.
+    Refused(CloseReason, String),
     Rejected(Stream, CloseReason, String),
 }
 

@@ -2,7 +2,6 @@
 //! number and duration, and HTTP connections between two requests.
 
 use std::{
-    io,
     net::IpAddr,
     rc::Rc,
     sync::Arc,
@@ -16,6 +15,7 @@ use splice_gateway_core::{
 };
 
 use super::{
+    acceptor::admit_client,
     connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
     delivery::{DELIVERY_CHECK_INTERVAL, Delivery},
     handshake_steps::{Phase, ServiceSelector, Step, begin_routing},
@@ -239,9 +239,10 @@ impl Handshakes {
                 let origin = &mut handshake.origin;
                 if let Some(address) = client_address {
                     origin.client_address = address;
-                    let permit = self.admission.admit_client(address.ip());
-                    origin._permit =
-                        permit.map_err(|refusal| io::Error::other(refusal.to_string()))?;
+                    match admit_client(&self.admission, &self.selector.directory, address.ip()) {
+                        Ok(permit) => origin._permit = permit,
+                        Err((reason, detail)) => return Ok(Step::Refused(reason, detail)),
+                    }
                 }
                 // The client's first bytes may have arrived with the header, and cause no event.
                 step = match begin_routing(socket, origin.public_address, &self.selector.directory)
@@ -277,6 +278,7 @@ impl Handshakes {
                 self.store_phase(key, Phase::Rejected(stream), now);
             }
             Ok(Step::Proxied(..)) => unreachable!("routing has begun above"),
+            Ok(Step::Refused(reason, detail)) => self.fail_handshake(key, reason, Some(detail)),
             Ok(Step::NoService(detail)) => {
                 self.fail_handshake(key, CloseReason::NoService, Some(detail))
             }

@@ -26,6 +26,7 @@ impl RouteMap {
     /// Visits each time from which a timeout runs, or at which something is due.
     fn visit_timers(&mut self, visit: &impl Fn(&mut u64)) {
         self.cluster.policy.next_round_at_ms.iter_mut().for_each(visit);
+        self.cluster.bans.visit_timers(visit);
         for watch in self.cluster.watches.values_mut().chain(self.cluster.late_watches.values_mut())
         {
             watch.activated_at_ms.iter_mut().chain(&mut watch.passed_at_ms).for_each(visit);

@@ -173,6 +173,7 @@ impl RouteMap {
     }
 
     fn mark_deleted(&mut self, service_id: ServiceId) {
+        self.remove_service_bans(service_id);
         self.update_definition(service_id, |service, cluster| {
             let deployment = service.find_reversible_deployment(None, cluster);
             cluster.record_irreversible_deployment(deployment.map(|it| it.version));

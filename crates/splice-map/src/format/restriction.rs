@@ -13,9 +13,9 @@ impl Command {
         if version == FormatVersion::CURRENT {
             return Ok(self);
         }
-        if self.has_udp_url() {
+        if let Some(feature) = self.find_version_5_feature() {
             let message = format!(
-                "udp:// needs release {} on every node: upgrade every control node first",
+                "{feature} needs release {} on every node: upgrade every control node first",
                 Release::FIRST_WITH_UDP
             );
             return Err(ApiError::new(ErrorCode::Refused, message));
@@ -44,8 +44,15 @@ impl Command {
         is_supported.then_some(self).ok_or_else(|| version.build_upgrade_error())
     }
 
-    /// Returns whether the command stores a `udp://` URL.
-    pub fn has_udp_url(&self) -> bool {
+    /// Names what the command stores that every node must support.
+    pub fn find_version_5_feature(&self) -> Option<&'static str> {
+        match self {
+            Self::Ban(crate::BanCommand::Add { .. }) => Some("a ban"),
+            _ => self.has_udp_url().then_some("udp://"),
+        }
+    }
+
+    fn has_udp_url(&self) -> bool {
         let has_udp = |urls: &[ListenUrl]| urls.iter().any(|url| url.scheme == Scheme::Udp);
         match self {
             Self::CreateService(spec) => has_udp(&spec.listen),

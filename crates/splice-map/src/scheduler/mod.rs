@@ -291,7 +291,9 @@ impl Scheduler {
         {
             self.admitted_at_ms = now_ms;
         }
-        decisions.into_iter().map(Command::Schedule).collect()
+        let expiry = (should_check_liveness && map.cluster.bans.is_expiry_due(now_ms))
+            .then_some(Command::Ban(crate::BanCommand::Expire));
+        decisions.into_iter().map(Command::Schedule).chain(expiry).collect()
     }
 
     fn observe<'a>(&'a self, map: &'a RouteMap, now_ms: u64) -> Observation<'a> {

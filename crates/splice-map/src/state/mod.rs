@@ -116,6 +116,8 @@ pub(crate) struct Cluster {
     /// When `zone_fence_command` was last started for each zone.
     #[serde(with = "As::<crate::Since5>")]
     pub zone_power_offs_ms: BTreeMap<String, u64>,
+    #[serde(with = "As::<crate::Since5>")]
+    pub bans: crate::bans::Bans,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -1,10 +1,11 @@
-//! Keeps `udp://` URLs from the nodes of release 0.4.0, which cannot read a map that has one.
+//! Refuses what the nodes of release 0.4.0 would fail to read, or would ignore.
 
 use splice_api::{ApiError, ErrorCode, Release};
 use splice_map::{RouteMap, Scheduler};
 
-/// Fails if a gateway or an agent has reported an earlier release than the first with UDP.
+/// Fails if a gateway or an agent has reported an earlier release than `feature` needs.
 pub fn check_node_releases(
+    feature: &str,
     scheduler: &Scheduler,
     map: &RouteMap,
     now_ms: u64,
@@ -20,11 +21,11 @@ pub fn check_node_releases(
     };
     if release.is_none() {
         // That lasts a moment after each upgrade of a gateway, so the caller retries.
-        let message = format!("udp:// must wait until {role} {name} reports its release");
+        let message = format!("{feature} must wait until {role} {name} reports its release");
         return Err(ApiError::new(ErrorCode::Unavailable, message));
     }
     let message = format!(
-        "udp:// needs release {} on every node: upgrade or remove {role} {name} first",
+        "{feature} needs release {} on every node: upgrade or remove {role} {name} first",
         Release::FIRST_WITH_UDP
     );
     Err(ApiError::new(ErrorCode::Refused, message))
