@@ -152,6 +152,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [One state machine for the sidecar's child](sidecar-state-machine.md)
 - [The sidecar's CPU time for each message](sidecar-cpu-time.md)
 - [Asynchronous code in the Python and TypeScript libraries](async-libraries.md)
+- [Adapters move as process images](adapter-images.md)
 - [Adapters for Socket.IO, ws and ASGI](adapters.md)
 - [Exact moves under the Node adapters](node-exactness.md)
 - [Exact adapters: the sidecar, ASGI and Go](adapter-parity.md)

@@ -31,9 +31,7 @@ def project(tmp_path_factory: pytest.TempPathFactory) -> Project:
 def install_server_without_state(project: Project) -> list[str]:
     node, script = project.install_program("typescript/examples/adapters/ws-chat.ts")
     broken_script = project.directory / "broken.js"
-    broken_script.write_text(
-        Path(script).read_text().replace("{ state }", "{ localVariables: ['state'] }")
-    )
+    broken_script.write_text(Path(script).read_text().replace("{ state, ", "{ "))
     return [node, str(broken_script)]
 
 
@@ -104,7 +102,8 @@ def test_endpoints_that_restart_ahead_stay_exact(cluster: Cluster, project: Proj
 
 
 def test_clients_find_state_that_does_not_move(cluster: Cluster, project: Project) -> None:
-    address = create_chat_service(cluster, "broken", "ws", install_server_without_state(project))
+    command = install_server_without_state(project)
+    address = create_chat_service(cluster, "broken", "ws", command, is_declared=True)
     with (
         pytest.raises(AssertionError, match="the clients have failed"),
         run_chat_clients("ws", address, TRAFFIC),

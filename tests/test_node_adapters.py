@@ -1,4 +1,4 @@
-"""Blocked, forced and finished services on the Node adapters."""
+"""Closes, finishes and the Redis adapter of Socket.IO on the Node adapters."""
 
 import json
 import socket
@@ -25,7 +25,7 @@ UPGRADE_REQUEST = (
 
 
 def create_service(cluster: Cluster, name: str, framework: str) -> str:
-    command = [*build_node_command("test/blocking-service.js"), framework]
+    command = [*build_node_command("test/closing-service.js"), framework]
     return create_chat_service(cluster, name, "ws", command)
 
 
@@ -34,64 +34,8 @@ def send_command(client: ClientConnection, command: str) -> str | bytes:
     return client.recv(TIMEOUT_S)
 
 
-def test_blocker_is_reported_and_only_it_is_closed_by_force(cluster: Cluster) -> None:
-    url = f"ws://{create_service(cluster, 'blocked', 'ws')}"
-    cause = 'a listener of "message" on the WebSocket of'
-    with connect(url, proxy=None) as blocker, connect(url, proxy=None) as other:
-        assert send_command(blocker, "block") == "blocking"
-        wait_until(
-            lambda: cause in cluster.run_command("status", check=False).stdout, "the blocker"
-        )
-        assert cause in cluster.run_command("move", "blocked", check=False).stderr
-        assert send_command(blocker, "count") == "count 1"
-
-        cluster.run_command("move", "blocked", "--force")
-        with pytest.raises(ConnectionClosed):
-            blocker.recv(TIMEOUT_S)
-        assert blocker.close_code == 1012
-        assert send_command(other, "count") == "count 2"
-        cluster.run_command("move", "blocked")
-
-
-@pytest.mark.parametrize(
-    ("command", "cause"), [("closure", '"lines"'), ("module", '"lostCount"'), ("feed", "WebSocket")]
-)
-def test_force_closes_the_clients_of_a_lost_variable_or_feed(
-    cluster: Cluster, command: str, cause: str
-) -> None:
-    name = f"lost-{command}"
-    url = f"ws://{create_service(cluster, name, 'ws')}"
-    with connect(url, proxy=None) as owner, connect(url, proxy=None) as other:
-        assert send_command(owner, command) == "count 1"
-        assert cause in cluster.run_command("move", name, check=False).stderr
-        cluster.run_command("move", name, "--force")
-        for client in [owner, other] if command == "module" else [owner]:
-            with pytest.raises(ConnectionClosed):
-                client.recv(TIMEOUT_S)
-            assert client.close_code == 1012
-        if command != "module":
-            assert send_command(other, "count") == "count 2"
-        cluster.run_command("move", name)
-
-
-def test_forced_evacuation_omits_state_that_cannot_move(isolated_cluster: Cluster) -> None:
-    cluster = isolated_cluster
-    url = f"ws://{create_service(cluster, 'stored', 'ws')}"
-    host = cluster.get_holder("stored")["host"]
-    with connect(url, proxy=None) as client:
-        assert send_command(client, "store") == "count 1"
-        assert "instance of URL" in cluster.run_command("move", "stored", check=False).stderr
-        cluster.run_command("host", "evacuate", host, "--force")
-        with pytest.raises(ConnectionClosed):
-            client.recv(TIMEOUT_S)
-        assert client.close_code == 1012
-    assert cluster.get_holder("stored")["host"] != host
-    with connect(url, proxy=None) as client:
-        assert send_command(client, "count") == "count 2"
-
-
 @pytest.mark.parametrize("package", ["redis", "ioredis"])
-def test_redis_sees_only_completed_moves_and_an_undeclared_feed_refuses(
+def test_redis_sees_only_completed_transfers(
     cluster: Cluster, tmp_path: Path, package: str
 ) -> None:
     command = [*build_node_command("test/publishing-service.js"), package]
@@ -107,21 +51,12 @@ def test_redis_sees_only_completed_moves_and_an_undeclared_feed_refuses(
             while client.recv(TIMEOUT_S) != '42["joined",1]':
                 pass
             service.run_step()
-            client.send('42["subscribe"]')
+            client.send('42["end"]')
             messages = []
-            while b"subscribed" not in (data := subscriber.get_message(timeout=TIMEOUT_S)["data"]):
+            while b"ended" not in (data := subscriber.get_message(timeout=TIMEOUT_S)["data"]):
                 messages.append(data)
             assert [b"recovered" in message for message in messages] == [False, True]
-        refusal = cluster.run_command("move", program.name, check=False).stderr
-        assert "without createRedisSubscription" in refusal
-        cluster.run_command("move", program.name, "--force")
         cluster.run_command("service", "delete", program.name)
-
-
-def test_timeout_of_a_module_does_not_run_on_the_initial_state(cluster: Cluster) -> None:
-    with connect(f"ws://{create_service(cluster, 'ticking', 'ws')}", proxy=None) as client:
-        cluster.run_command("move", "ticking")
-        assert send_command(client, "ticks") == "0 ticks before the activation"
 
 
 def test_message_and_status_that_cross_the_close_frame_arrive(cluster: Cluster) -> None:

@@ -9,59 +9,46 @@ from cluster import Cluster
 from differential.driver import Program, TranscriptMismatchError, compare_transcripts
 from sidecar_commands import build_node_command
 
-COUNTER_SERVERS = ("patterns", "disposable", "ambiguous", "decorator")
-
 
 def build_program(name: str, *arguments: str) -> Program:
-    client_name = "counter" if name in COUNTER_SERVERS else name
+    client_name = "counter" if name == "patterns" else name
     server = build_node_command(f"test/differential/{name}-server.js")
     client = build_node_command(f"test/differential/{client_name}-client.js")
     return Program("-".join([name, *arguments]), [*server, *arguments], client)
 
 
+PATTERNS = [
+    *("closure-counter", "closure-array", "module-rooms", "module-bus", "module-factory"),
+    *("private-field", "package-object", "instance-field", "loop-variable", "package-timer"),
+    *("child", "worker", "recovery-flag"),
+]
+
+
 @pytest.mark.parametrize(
-    "program",
+    "name",
+    ["recovery", "fastify", "yjs", "graphql", "chat", *(f"patterns {it}" for it in PATTERNS)],
+)
+def test_image_stays_exact(cluster: Cluster, tmp_path: Path, name: str) -> None:
+    program = build_program(*name.split())
+    program = replace(program, name=f"image-{program.name}", is_image=True)
+    compare_transcripts(cluster, program, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "name",
     [
-        *("messaging redis", "messaging ioredis", "recovery", "ws", "fastify", "yjs"),
-        *("chat ported", "patterns rebuilt", "patterns recovery-flag", "disposable"),
+        *("messaging redis", "messaging ioredis", "recovery", "ws ported", "fastify", "yjs"),
+        *("chat ported", "patterns rebuilt", "patterns recovery-flag"),
     ],
 )
-def test_program_stays_exact(cluster: Cluster, tmp_path: Path, program: str) -> None:
-    compare_transcripts(cluster, build_program(*program.split()), tmp_path)
+def test_declared_state_stays_exact(cluster: Cluster, tmp_path: Path, name: str) -> None:
+    compare_transcripts(cluster, build_program(*name.split()), tmp_path)
 
 
-REFUSALS = {
-    "graphql": "graphql-transport-ws session .* cannot move",
-    "chat": 'variable "userCount" of chat-server.js',
-    "counter without-state": 'variable "state" of counter-server.js',
-    "ambiguous history": 'variable "messageCache"',
-    "ambiguous rooms": 'variable "roomCache"',
-    "ambiguous field": 'variable "lobby"',
-    "ambiguous votes": 'variable "metrics"',
-    "ambiguous board": 'variable "board"',
-    "ambiguous score": 'variable "pongScore"',
-    "decorator": 'variable "plugin.history"',
-    "patterns closure-counter": 'variable "count"',
-    "patterns closure-array": 'variable "lines"',
-    "patterns closure-id": 'variable "clientId"',
-    "patterns module-rooms": 'variable "rooms"',
-    "patterns module-bus": 'variable "bus"',
-    "patterns module-factory": 'variable "value"',
-    "patterns private-field": 'variable "tally"',
-    "patterns package-object": 'variable "sharedText"',
-    "patterns instance-field": 'variable "new Session"',
-    "patterns loop-variable": 'variable "lineCount" of a loop',
-    "patterns package-timer": "eventloop.js",
-    "patterns upstream": 'the feed "data" of Socket',
-    "patterns child": "the feed .* patterns-server.js",
-    "patterns worker": 'the feed "message" of Worker',
-    "patterns queue": "the feed from 127.0.0.1",
-}
-
-
-@pytest.mark.parametrize("name", REFUSALS)
-def test_program_refuses_moves(cluster: Cluster, tmp_path: Path, name: str) -> None:
-    program = replace(build_program(*name.split()), refusal=REFUSALS[name])
+def test_subscription_of_graphql_refuses_a_declared_transfer(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    program = replace(build_program("graphql"), refusal="graphql-transport-ws .* cannot move")
     compare_transcripts(cluster, program, tmp_path)
 
 

@@ -20,6 +20,8 @@ export class Dispatcher {
   #target: Target;
   #source?: Source;
   #replicaSource?: Source;
+  /** The argument of `handleActivate`, which stays current when the process image moves. */
+  #instance?: InstanceInfo;
 
   constructor(
     private readonly service: Service,
@@ -56,6 +58,8 @@ export class Dispatcher {
         return this.#target.restoreService(id, payload);
       case Event.Activate:
         return this.#handleActivate(parseJson(payload));
+      case Event.Moved:
+        return void Object.assign(this.#instance ?? {}, parseJson(payload));
       case Event.Track:
         this.#replicaSource?.abortMove();
         this.#replicaSource = undefined;
@@ -98,6 +102,7 @@ export class Dispatcher {
   }
 
   #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {
+    this.#instance = instance;
     const resumeEvents = this.#endHandover();
     // The holder of an earlier generation may have handled what a standby has received.
     if (instance.generation > 1)

@@ -2,7 +2,7 @@
 
 import { DEFAULT_TIMEOUTS } from "./frames.js";
 
-/** For the adapters: work of this age is reported as blocking, and `Drain` waits no longer for it. */
+/** For the adapters: how long `Drain` waits for the running handlers. */
 export const BLOCKING_AGE_MS = DEFAULT_TIMEOUTS.blocking_age_ms;
 
 /** Ends a move with its cause. Unlike after another error, the move is not tried again. */

@@ -6,12 +6,14 @@ import { encodeUint64s, FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
 import {
+  ALLOWS_ROLLOUTS_FLAG,
   ANSWERS_PINGS_FLAG,
   ANSWERS_REQUESTS_FLAG,
   ANSWERS_UPGRADES_FLAG,
   CHECKPOINTS_FLAG,
   Command,
   GETS_PINGS_FLAG,
+  IMAGE_FLAG,
   PROTOCOL_VERSION,
   Reply,
 } from "./frames.js";
@@ -29,9 +31,6 @@ const BLOCKER_REPORT_INTERVAL_MS = 1000;
 /** A process that is neither active nor a target after this long is a standby. */
 const STANDBY_DELAY_MS = 5000;
 
-/** @internal */
-export const sidecarSockets = new WeakSet<Socket>();
-
 /** Serves until the service has moved away or is stopped. The process should then exit. */
 export async function serve(
   createService: (context: Context) => Awaitable<Service>,
@@ -39,7 +38,6 @@ export async function serve(
   const path = process.env[SOCKET_VARIABLE];
   if (!path) throw new Error(`${SOCKET_VARIABLE} is not set; run this with "splice sidecar --"`);
   const socket = new Socket();
-  sidecarSockets.add(socket);
   const socketWriter = new SocketWriter(socket);
   const state = new InstanceState(new FrameWriter((bytes) => socketWriter.writeBytes(bytes)));
   const context = new Context(state);
@@ -47,15 +45,20 @@ export async function serve(
   if (!service) throw new TypeError(`createService returned ${describeValue(service)}`);
   await warmUpLibrary();
   const dispatcher = new Dispatcher(service, context, state);
-  socket.connect(path);
+  const [, host, port] = /^tcp:(.+):(\d+)$/.exec(path) ?? [];
+  if (host) socket.setNoDelay().connect(Number(port), host);
+  else socket.connect(path);
   sendHello(service, state);
   const blockerReports = startBlockerReports(service, state);
   const standbyTimer = setTimeout(() => {
     for (const subscription of state.subscriptions.values()) subscription.discardEarlyMessages();
   }, STANDBY_DELAY_MS).unref();
   const flushOutput = () => {
+    const awaitsEnd = host !== undefined && state.phase === "active";
+    if (awaitsEnd) state.writer.writeFrame(Reply.Exit, 0);
     state.writer.flushFrames();
     socketWriter.flushSynchronously();
+    if (awaitsEnd) socketWriter.waitForEndSynchronously();
   };
   process.on("exit", flushOutput);
   try {
@@ -80,6 +83,8 @@ function sendHello(service: Service, { writer, subscriptions }: InstanceState): 
     (service.handleHttpRequest ? ANSWERS_REQUESTS_FLAG : 0) |
     (service.handlePing || service.handlePong ? GETS_PINGS_FLAG : 0) |
     (settings.answersPings ? ANSWERS_PINGS_FLAG : 0) |
+    (settings.adapter ? IMAGE_FLAG : 0) |
+    (settings.adapter?.allowsRollouts ? ALLOWS_ROLLOUTS_FLAG : 0) |
     (refusesReplicas ? 0 : CHECKPOINTS_FLAG);
   const json = JSON.stringify({
     message_limit_bytes: settings.messageLimitBytes,
@@ -87,6 +92,7 @@ function sendHello(service: Service, { writer, subscriptions }: InstanceState): 
     backlog_limit_bytes: settings.backlogLimitBytes,
     ping_interval_ms: settings.pingIntervalMs,
     pong_timeout_ms: settings.pongTimeoutMs,
+    rollout_option: settings.adapter && "allowsRollouts: true to the adapter's options",
   });
   writer.writeFrame(Reply.Hello, PROTOCOL_VERSION, json, encodeUint64s([PROTOCOL_VERSION, flags]));
 }

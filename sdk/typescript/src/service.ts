@@ -77,6 +77,8 @@ export interface ServiceSettings {
   answersPings?: boolean;
   /** Whether the service is refused a replica, because its snapshot is valid only in a move. */
   refusesReplicas?: boolean;
+  /** @internal Set by an adapter, whose program moves as a process image while it stays the same. */
+  adapter?: { allowsRollouts: boolean };
 }
 
 /** One attempt to move, on its source. */

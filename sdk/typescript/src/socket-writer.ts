@@ -1,6 +1,6 @@
 /** Writes to the sidecar's socket, and can finish that when the process exits. */
 
-import { writeSync } from "node:fs";
+import { readSync, writeSync } from "node:fs";
 import type { Socket } from "node:net";
 
 /** How long `flushSynchronously` waits for a sidecar that reads nothing. */
@@ -38,8 +38,26 @@ export class SocketWriter {
         progressTime = performance.now();
       } catch (error) {
         if ((error as NodeJS.ErrnoException).code !== "EAGAIN") return;
-        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+        sleepSynchronously(1);
       }
     }
   }
+
+  /** Discards input until its end. Closing a TCP socket with unread input discards unsent output. */
+  waitForEndSynchronously(): void {
+    const { _handle: handle } = this.socket as InternalSocket;
+    const [buffer, deadline] = [Buffer.alloc(64 << 10), performance.now() + FLUSH_TIMEOUT_MS];
+    while (handle && performance.now() < deadline) {
+      try {
+        if (readSync(handle.fd, buffer) === 0) return;
+      } catch (error) {
+        if ((error as NodeJS.ErrnoException).code !== "EAGAIN") return;
+        sleepSynchronously(1);
+      }
+    }
+  }
+}
+
+export function sleepSynchronously(durationMs: number): void {
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, durationMs);
 }

@@ -42,10 +42,6 @@ export class InstanceState {
   isInTestKit = false;
   /** The unfinished handler of each HTTP request, by stream. */
   requestHandlers = new Map<number, RequestHandler>();
-  /** An adapter replaces it, to observe the work that a subscription's handler starts. */
-  callExternalHandler = (handler: () => unknown) => handler();
-  /** An adapter replaces it, to prepare a target for the pause while the source still serves. */
-  handlePartsRestored = () => {};
   /** Gets the key of each timer that the service cancels or replaces. */
   discardExpiry = (_key: number) => {};
   #waiters: (() => void)[] = [];

@@ -227,9 +227,7 @@ export class Subscription<Message = unknown> {
     const description = `a handler of the subscription ${this.name}`;
     const logError = (error: unknown) => console.error(`${description} failed:`, error);
     try {
-      const result = runInNewScope(() =>
-        this.state.callExternalHandler(() => this.transport.handleMessage(channel, message)),
-      );
+      const result = runInNewScope(() => this.transport.handleMessage(channel, message));
       if (!isPending(result)) return;
       const { release } = this.state.holds.acquireHold(description);
       this.runningHandlerCount++;

@@ -28,7 +28,6 @@ export class Target {
   }
 
   confirmParts(requestId: number): undefined {
-    this.state.handlePartsRestored();
     this.#sendAnswer(Reply.Synced, requestId);
   }
 

@@ -1,12 +1,11 @@
 // Declared values are the same after a move, or refuse it.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
-import { deserialize, serialize } from "node:v8";
+import { test } from "node:test";
+import { deserialize } from "node:v8";
 
 import { deserializeValue, serializeValue } from "../src/adapters/serialization.js";
-import { waitUntil } from "./adapter-instances.js";
-import { type ProgramCase, startDriver, testPrograms, WS_PRELUDE } from "./programs.js";
+import { type ProgramCase, testPrograms, WS_PRELUDE } from "./programs.js";
 
 const copyValue = <T>(value: T) => deserializeValue<T>(serializeValue(value));
 
@@ -15,13 +14,12 @@ test("the buffer of a moved view has no other value's bytes", () => {
     token: "secret",
     views: [Uint8Array.of(1), Float32Array.of(1), Buffer.from("a")],
   };
-  for (const { views } of [copyValue(value), deserializeValue<typeof value>(serialize(value))]) {
-    assert.deepEqual(views, value.views);
-    assert.deepEqual(
-      views.map(({ buffer }) => buffer.byteLength),
-      [1, 4, 1],
-    );
-  }
+  const { views } = copyValue(value);
+  assert.deepEqual(views, value.views);
+  assert.deepEqual(
+    views.map(({ buffer }) => buffer.byteLength),
+    [1, 4, 1],
+  );
   assert.deepEqual(deserialize(serializeValue(value)), value);
 });
 
@@ -56,8 +54,7 @@ function buildCase(statements: string, queries: string[], refusal?: RegExp): Pro
     const state = { settings: {} };
     const rooms = new Map();
     const parts = new Parts({ list: () => rooms.keys(), snapshot: (name) => rooms.get(name), restore: (name, room) => rooms.set(name, room) });
-    const USER = Symbol("user");
-    const ROLES = { muted: { label: "muted" } };
+    const USER = Symbol.for("user");
     function addRoom(name, room) {
       rooms.set(name, room);
       parts.markDirty(name);
@@ -72,12 +69,11 @@ function buildCase(statements: string, queries: string[], refusal?: RegExp): Pro
 }
 
 testPrograms(WS_PRELUDE, {
-  "symbols, constants, headers and binaryType move": buildCase(
-    `socket[USER] = "ann"; socket.role = ROLES.muted; socket.binaryType = "arraybuffer";
+  "registered symbols, headers and binaryType move": buildCase(
+    `socket[USER] = "ann"; socket.binaryType = "arraybuffer";
     request.headers.user = "ann"; state.player = { game: state, [USER]: 1 };`,
     [
       'socket[USER] === "ann"',
-      "socket.role === ROLES.muted",
       'socket.binaryType === "arraybuffer"',
       'request.headers.user === "ann"',
       "state.player.game === state",
@@ -85,25 +81,40 @@ testPrograms(WS_PRELUDE, {
     ],
   ),
   "an object of several parts, or of a part and a socket, stays one object": buildCase(
-    `const shared = { host: {}, settings: state.settings, role: ROLES.muted };
+    `const shared = { host: {}, settings: state.settings };
     socket.room = addRoom("a", { ...shared }); addRoom("b", { ...shared });`,
     [
       'socket.room === rooms.get("a")',
       'rooms.get("a").host === rooms.get("b").host',
       'rooms.get("a").settings === state.settings',
-      'rooms.get("b").role === ROLES.muted',
     ],
   ),
   "frozen and sealed objects keep their references": buildCase(
-    `state.rules = Object.freeze({ game: state, role: ROLES.muted });
+    `state.rules = Object.freeze({ game: state });
     socket.limits = Object.seal([1]);
     addRoom("a", { rules: state.rules });
     Object.preventExtensions(state);`,
     [
       "socket.limits[0] === 1",
-      'state.rules.game === state && state.rules.role === ROLES.muted && rooms.get("a").rules === state.rules',
+      'state.rules.game === state && rooms.get("a").rules === state.rules',
     ],
   ),
+  "a reference to state stays state without parts": {
+    source: `
+      const state = { count: 0 };
+      state.player = { game: state };
+      wss.on("connection", (socket) => {
+        socket.game ??= state;
+        socket.on("message", () => {
+          socket.game.count++;
+          state.player.game.count++;
+          socket.send(state.count);
+        });
+      });
+      await serve({ state });`,
+    messages: ["", ""],
+    expected: ["2", "4"],
+  },
   "restore may empty state although snapshot has returned it": {
     source: `
       const state = { count: 0 };
@@ -135,45 +146,4 @@ testPrograms(WS_PRELUDE, {
     ["(state.player.health = 0, state.player.isDead)"],
     /cannot move "isDead": it is a getter/,
   ),
-});
-
-const STARTUPS = {
-  "an I/O callback": 'execFile("sleep", ["0.8"], loadRules);',
-  "an interval": "const poll = setInterval(() => { clearInterval(poll); loadRules(); }, 100);",
-  "a second sleep": "sleep(100).then(() => sleep(100)).then(loadRules);",
-  "background work of handleActivate":
-    "options.handleActivate = () => { sleep(50).then(loadRules); };",
-};
-
-describe("startups", { concurrency: 2 }, () => {
-  for (const [name, startup] of Object.entries(STARTUPS)) {
-    test(`${name} may fill and freeze an object of state on the target too`, async (context) => {
-      const driver = await startDriver(
-        context,
-        `${WS_PRELUDE}
-        import { execFile } from "node:child_process";
-        const state = { rules: {}, count: 0 }, options = { state };
-        let resolveLoaded;
-        const loaded = new Promise((resolve) => { resolveLoaded = resolve; });
-        function loadRules() {
-          state.rules.limit = 5;
-          Object.freeze(state.rules);
-          resolveLoaded();
-        }
-        ${startup}
-        wss.on("connection", (socket) => socket.on("message", async () => {
-          await loaded;
-          socket.send(state.rules.limit + ++state.count);
-        }));
-        await serve(options);`,
-      );
-      const stream = await driver.connectWebSocket();
-      await driver.sendMessage(stream);
-      await waitUntil(() => driver.listOutput(stream).length === 1);
-      await driver.moveService();
-      await driver.sendMessage(stream);
-      await waitUntil(() => driver.listOutput(stream).length === 2);
-      assert.deepEqual(driver.listOutput(stream), ["6", "7"]);
-    });
-  }
 });

@@ -1,7 +1,6 @@
 // No move removes a check of Socket.IO, or repeats the creation of a namespace.
 
 import assert from "node:assert/strict";
-import { appendFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import {
@@ -47,25 +46,14 @@ testPrograms(SOCKET_IO_PRELUDE, {
   },
 });
 
-test("a namespace whose middleware a forced move has lost admits no client", async (context) => {
-  const { tester } = await startProgram(context, SOCKET_IO_PRELUDE + buildPrivateGame(""));
-  const client = await tester.connectWebSocket(SOCKET_IO_PATH);
-  for (const packet of ["40", '42["create"]']) await tester.sendMessage(client, packet);
-  await tester.moveService({ isForced: true });
-  await tester.sendMessage(client, "40/game,");
-  assert.equal(client.messages.at(-1), '44/game,{"message":"Invalid namespace"}');
-  assert.equal(tester.refusals.length, 1);
-});
-
 test("a new revision drops no packet middleware of a namespace's middleware", async (context) => {
   const source = `${SOCKET_IO_PRELUDE}
     io.use((socket, next) => next(void socket.use(() => {})));
     io.on("connection", (socket) => socket.on("ban", () => socket.send("executed")));
     await serve();`;
-  const { tester, path } = await startProgram(context, source);
+  const { tester } = await startProgram(context, source);
   await tester.sendMessage(await tester.connectWebSocket(SOCKET_IO_PATH), "40");
-  await appendFile(path, "// revision 2");
   await tester.moveService();
-  checkRefusals(tester, /has a listener of "use\(\)"/);
+  checkRefusals(tester, /has a middleware of socket.use/);
   assert.equal(tester.refusals.length, 2);
 });

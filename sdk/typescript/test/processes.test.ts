@@ -1,8 +1,6 @@
 // What needs whole processes: the exit, the test kit's comparison, and the variables of many clients.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -20,7 +18,7 @@ import {
   writeProgram,
 } from "./programs.js";
 
-const CLIENT_COUNT = 100;
+const _CLIENT_COUNT = 100;
 
 const buildService = (handler: string) => `
   import { serve } from "splice-sdk";
@@ -72,96 +70,23 @@ test("the test kit passes a correct program with ids and asynchronous listeners"
   assert.deepEqual([client.messages.length, tester.refusals], [3, []]);
 });
 
-for (const [name, declaration, variable] of [
-  ["nickname", "let nickname = request.url", "nickname"],
-  [
-    "players",
-    "players.set(socket, { name: request.url, slots: Array(60).fill(0) })",
-    "players.get(socket).name",
-  ],
-]) {
-  test(`one client's change of "${name}" is not lost among many clients`, async (context) => {
-    const source = `${WS_PRELUDE}
-      const players = new Map();
-      wss.on("connection", (socket, request) => {
-        ${declaration};
-        socket.on("message", (data) => socket.send((${variable} = String(data) || ${variable})));
-      });
-      await serve();`;
-    const driver = await startDriver(context, source);
-    const streams: number[] = [];
-    while (streams.length < CLIENT_COUNT)
-      streams.push(await driver.connectWebSocket(`/${streams.length}`));
-    await driver.moveService();
-    for (const stream of streams) await driver.sendMessage(stream, stream === 75 ? "ann" : "");
-    // A target that is too slow to refuse closes the connection, as it does in a forced move.
-    await driver.moveService().catch((error) => {
-      assert.match(error.message, new RegExp(`the variable "${name}"`));
-      return driver.moveService({ isForced: true });
-    });
-    await driver.holder.waitUntilIdle();
-    assert.deepEqual(
-      streams.filter((it) => driver.listOutput(it, [Command.Interrupt]).length > 0),
-      [75],
-    );
-  });
-}
-
-test("a change in a large captured object is found among many clients", async (context) => {
+test("the test kit shows the module variable that a rollout would reset", async (context) => {
   const source = `${WS_PRELUDE}
-    wss.on("connection", (socket) => {
-      const board = Array(1000).fill(0);
-      socket.on("message", () => board[900]++);
-    });
+    let count = 0;
+    wss.on("connection", (socket) => socket.on("message", () => socket.send(++count)));
     await serve();`;
-  const driver = await startDriver(context, source);
-  for (let index = 0; index < CLIENT_COUNT; index++) await driver.connectWebSocket();
-  await driver.sendMessage(75);
-  await driver.moveService({ isForced: true });
-  await driver.holder.waitUntilIdle();
-  const isClosed = (stream: number) => driver.listOutput(stream, [Command.Interrupt]).length > 0;
-  assert.deepEqual([74, 75].map(isClosed), [false, true]);
-});
-
-test("a forced move that loses a shared field closes the clients that only read it", async (context) => {
-  const source = `${WS_PRELUDE}
-    const game = { pot: 0, bidders: new Set() };
-    wss.on("connection", (socket) => socket.on("message", () => {
-      game.bidders.add(socket);
-      socket.send(++game.pot);
-    }));
-    await serve();`;
-  const driver = await startDriver(context, source);
-  const [bidder, spectator] = [await driver.connectWebSocket(), await driver.connectWebSocket()];
-  await driver.sendMessage(bidder);
-  await driver.moveService({ isForced: true });
-  await driver.holder.waitUntilIdle();
-  assert.equal(driver.listOutput(spectator, [Command.Interrupt]).length, 1);
-});
-
-test("a module's consumer of a Redis queue starts only in the holder", async (context) => {
-  let commands = "";
-  const redis = createServer((socket) =>
-    socket.on("data", (data) => {
-      commands += data;
-    }),
+  const { tester } = await startProgram(context, source, {});
+  const client = await tester.connectWebSocket();
+  await tester.sendMessage(client, "");
+  await assert.rejects(
+    tester.sendMessage(client, ""),
+    /a rollout resets state that the program does not declare: .*'1'.*never moved sent .*'2'/,
   );
-  await once(redis.listen(0, "127.0.0.1"), "listening");
-  context.after(() => redis.close());
-  const source = `${WS_PRELUDE}
-    import { connect } from "node:net";
-    const { port } = ${JSON.stringify(redis.address())};
-    const client = connect(port, "127.0.0.1");
-    await new Promise((resolve) => client.write("*1\\r\\n$4\\r\\nPING\\r\\n", resolve));
-    client.write("*3\\r\\n$5\\r\\nBLPOP\\r\\n$4\\r\\njobs\\r\\n$1\\r\\n0\\r\\n");
-    await serve();`;
-  const instance = await Instance.create([process.execPath, await writeProgram(context, source)]);
-  context.after(() => instance.killProgram());
-  await waitUntil(() => commands.includes("PING"));
-  await instance.waitUntilIdle();
-  assert.doesNotMatch(commands, /BLPOP/);
-  await instance.activateService(1);
-  await waitUntil(() => commands.includes("BLPOP"));
+});
+
+test("the test kit reports a program that exits at its start", async () => {
+  const command = [process.execPath, "--eval", "process.exit(3)"];
+  await assert.rejects(ServiceTester.startProgram(command), /exited with status 3/);
 });
 
 test("a process that has waited 5 s as a standby keeps no message of a subscription", async (context) => {

@@ -10,15 +10,11 @@ const url = process.env.REDIS_URL;
 const connectRedis = () =>
   process.argv[2] === "ioredis" ? new Redis(url) : createClient({ url }).connect();
 const io = new Server({ adapter: createAdapter(await connectRedis(), await connectRedis()) });
-const subscriber = await connectRedis();
 
 io.on("connection", async (socket) => {
-  socket.on("subscribe", async () => {
-    await subscriber.subscribe("news", () => {});
-    io.emit("subscribed");
-  });
+  socket.on("end", () => io.emit("ended"));
   io.emit(socket.recovered ? "recovered" : "joined", (await io.fetchSockets()).length);
 });
 
-await serveSocketIo(io);
+await serveSocketIo(io, { allowsRollouts: true });
 process.exit();

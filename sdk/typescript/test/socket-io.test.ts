@@ -162,20 +162,6 @@ test("an acknowledgement that the server awaits refuses moves until it arrives",
   }
 });
 
-test("a forced move closes only the client that blocks it, and runs its listeners", async () => {
-  const tester = await startTester((io) => {
-    io.on("connection", (socket) => {
-      socket.on("ask", () => socket.emitWithAck("question").catch(({ name }) => io.emit(name)));
-      socket.on("disconnect", (reason) => io.emit(reason));
-    });
-  });
-  const [silent, other] = [await joinNamespace(tester), await joinNamespace(tester)];
-  await tester.sendMessage(silent, '42["ask"]');
-  await tester.moveService({ isForced: true });
-  assert.deepEqual([silent.closeCode, other.isClosed], [1012, false]);
-  assert.deepEqual(other.takeMessages(), ['42["transport close"]', '42["AcknowledgementError"]']);
-});
-
 test("the test kit finds a counter that a move resets", async () => {
   const runCounter = async (getState: (socket: ServerSocket) => { count?: number }) => {
     const configure = (io: Server) =>
@@ -193,27 +179,22 @@ test("the test kit finds a counter that a move resets", async () => {
   await runCounter((socket) => socket.data);
   await assert.rejects(
     runCounter(() => ({})),
-    /the snapshot is incomplete/,
+    /a rollout resets state that the program does not declare/,
   );
 });
 
-test("a listener that a login has added refuses moves, unless the target adds it too", async () => {
+test("a socket that has lost its only listener refuses moves, unless the target adds it", async () => {
   for (const addsAgain of [false, true]) {
     const tester = await startTester((io) => {
       io.on("connection", (socket) => {
-        const addCommands = () => socket.onAny((name) => socket.emit(name));
-        socket.once("login", () =>
-          addCommands().emit("welcome", Object.assign(socket.data, { isMember: true })),
-        );
-        if (addsAgain && socket.data.isMember) addCommands();
+        if (addsAgain || !socket.recovered) socket.onAny((name) => socket.emit(name));
       });
     });
     const client = await joinNamespace(tester);
-    await tester.sendMessage(client, '42["login"]');
-    await tester.sendMessage(client, '42["login"]');
-    assert.deepEqual(client.takeMessages(), ['42["welcome",{"isMember":true}]', '42["login"]']);
+    await tester.sendMessage(client, '42["echo"]');
+    assert.deepEqual(client.takeMessages(), ['42["echo"]']);
     assert.deepEqual(
-      tester.refusals.map((cause) => cause.includes('"onAny()"')),
+      tester.refusals.map((cause) => cause.includes("gets no listener")),
       addsAgain ? [] : [true, true],
     );
   }
@@ -250,10 +231,8 @@ test("an adapter for several servers that has no cut starts, and refuses moves",
     override serverSideEmit(): void {}
   }
   const tester = await startTester(() => {}, { adapter: ShardedAdapter });
-  const client = await joinNamespace(tester);
+  await joinNamespace(tester);
   assert.match(`${tester.refusals.pop()}`, /input from other servers \(ShardedAdapter\)/);
-  await tester.moveService({ isForced: true });
-  assert.equal(client.closeCode, 1012);
 });
 
 test("a Redis adapter that cannot unsubscribe starts, and refuses moves", async () => {

@@ -112,20 +112,19 @@ test("an error in a listener closes only its connection", async () => {
   );
 });
 
-test("a move finishes a request, and repeats a long poll", async () => {
-  let pollCount = 0;
+test("a move finishes a request, and never repeats one", async () => {
+  let requestCount = 0;
   const tester = await startTester(
     () => {},
     {},
     (request, response) => {
       if (request.url === "/echo") text(request).then((body) => response.end(body));
-      if (request.url === "/slow") setTimeout(700, "slow").then((body) => response.end(body));
-      if (request.url === "/poll" && ++pollCount === 2) response.end("repeated");
+      else setTimeout(700, `slow ${++requestCount}`).then((body) => response.end(body));
     },
   );
   assert.equal((await tester.sendRequest("POST", "/echo", "body")).messages.join(""), "body");
-  assert.equal((await tester.sendRequest("POST", "/slow")).messages.join(""), "slow");
-  assert.equal((await tester.sendRequest("GET", "/poll")).messages.join(""), "repeated");
+  assert.equal((await tester.sendRequest("POST", "/slow")).messages.join(""), "slow 1");
+  assert.equal((await tester.sendRequest("GET", "/poll")).messages.join(""), "slow 2");
 });
 
 for (const [kind, reply] of Object.entries({ text: "saved", Blob: new Blob(["saved"]) })) {

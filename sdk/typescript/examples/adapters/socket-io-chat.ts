@@ -29,5 +29,5 @@ io.on("connection", (socket) => {
   publishLine(socket, "joined");
 });
 
-await serveSocketIo(io, { state });
+await serveSocketIo(io, { state, allowsRollouts: true });
 process.exit();

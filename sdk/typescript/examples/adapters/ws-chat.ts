@@ -33,5 +33,5 @@ sockets.on("connection", (member: Member, request) => {
   publishLine(member, "joined");
 });
 
-await serveWebSockets(sockets, { state });
+await serveWebSockets(sockets, { state, allowsRollouts: true });
 process.exit();

@@ -24,29 +24,16 @@ import type { Alias } from "./part-aliases.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
-import { deserializeValue, serializeValue, warmUpSerialization } from "./serialization.js";
-import { checkValue, findProblem } from "./value-graph.js";
-import { describeLoop } from "./variables/loop-variables.js";
-import { runInSlices } from "./variables/steps.js";
-import { VariableCheck } from "./variables/variable-check.js";
-import { ignoreCurrentInput } from "./work/feed-sockets.js";
-import { ModuleTimeouts, type TimeoutRecord } from "./work/module-timeouts.js";
+import { deserializeValue, serializeValue } from "./serialization.js";
+import { checkValue } from "./value-graph.js";
 import { MoveGate } from "./work/move-gate.js";
-import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
-import { finishStartup, resumeConsumers, resumeSharedConsumers } from "./work/queue-consumers.js";
-import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
-import { findUndeclaredSubscriber } from "./work/subscribers.js";
-import { resumeTimers, scanSubjects, snapshotTimers } from "./work/timers.js";
-import { promoteYoungObjects } from "./young-generation.js";
+import { Recovery } from "./work/recovery.js";
 
-/** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
+/** That of release 0.4.0, whose further fields describe undeclared state. */
 const SNAPSHOT_VERSION = 2;
 const DEFAULT_CALLBACK_TIMEOUT_MS = 500;
-/** The objects of fewer parts take a collection less than a millisecond. */
-const MIN_PROMOTED_PART_COUNT = 200;
 const FINISH_TIMEOUT_MS = 5000;
-const TIMER_SCAN_TIMEOUT_MS = 2000;
 /** The frameworks have no limit. This one keeps a client from taking the whole memory budget. */
 export const BACKLOG_LIMIT_BYTES = 64 << 20;
 /** A message must fit in one frame of the sidecar protocol. */
@@ -54,6 +41,11 @@ const MAX_MESSAGE_BYTES = 255 << 20;
 const MIN_BODY_LIMIT_BYTES = 1 << 20;
 
 export interface AdapterOptions {
+  /**
+   * Lets this program take the clients of another, and move on a host without process images. Only
+   * the state that the other options declare then continues. Everything else starts anew.
+   */
+  allowsRollouts?: boolean;
   /** An object whose properties move. The target replaces their values, so do not alias them. */
   state?: object;
   /** Returns further state, such as that of class instances, as a value that can move. */
@@ -64,30 +56,33 @@ export interface AdapterOptions {
   parts?: Pick<Parts<never>, "markDirty">;
   /** Timers that move. */
   timers?: Pick<Timers<never>, "clear">;
-  /** The names of variables that may start anew in each process, such as caches and metrics. */
-  localVariables?: string[];
-  /** Feeds that may have a gap or repeats at a move, each as a substring of its refusal's cause. */
-  ignoredFeeds?: string[];
-  /** How long a move's pause waits for listeners, responses and acknowledgements. */
+  /** How long a rollout's pause waits for listeners, responses and acknowledgements. */
   callbackTimeoutMs?: number;
+  /** Runs before a rollout waits for the running handlers. End long polls and event streams here. */
+  handleDrain?(): unknown;
   /** Runs when the process starts, before it holds the service. Create subscriptions here. */
   handleStart?(context: Context): void;
-  /** Runs once this process holds the service and has its connections. Start background work here. */
+  /** Runs once a started process holds the service and has its connections. Start outside work here. */
   handleActivate?(context: Context, instance: InstanceInfo): unknown;
 }
 
-interface Snapshot<Connections> extends RecoveryRecord {
+interface Snapshot<Connections> {
   version: number;
   state: object;
+  /** The requests that the source has held back. */
   restartedRequests: RequestEvent[];
   connections: Connections;
   /** The initial properties of `state` that the application has deleted. */
-  deletedKeys?: string[];
+  deletedKeys: string[];
   hookValue?: [unknown];
-  movableTimers?: TimersRecord;
-  windows?: WindowRecord[];
+  movableTimers: TimersRecord;
+  windows: WindowRecord[];
   aliases?: Alias[];
-  repeatedTimeouts?: TimeoutRecord[];
+  /** Why a forced move from release 0.4.0 has omitted values of the application's state. */
+  omissions?: string[];
+  isForced?: boolean;
+  /** The undeclared variables that a program on release 0.4.0 has changed. */
+  variables?: { modules: { name: string }[] };
 }
 
 /** Each connection is a part. `Connections` holds what can change without the adapter's notice. */
@@ -99,23 +94,10 @@ export abstract class AdapterService<Connections> implements Service {
   #requests: HttpRequests;
   #gate: MoveGate;
   #parts?: Parts;
-  /** Undefined in the test kit, whose instances share their modules. */
-  #variableCheck?: VariableCheck;
   #timers: Timers<Record<string, never>>;
-  #callbackTimeoutMs: number;
   #initialKeys: string[];
-  #moduleTimeouts: ModuleTimeouts;
-  #isForced = false;
-  /** On a target, the parts since the last `promoteYoungObjects`. */
-  #youngPartCount = 0;
-  /** The parts that had a value that cannot move. */
-  #uncopiedKeys = new Set<number>();
-  /** Why a forced move omits each value of the application's state that it does. */
-  #omissions: string[] = [];
   /** Defined on a target from its restore until its activation. */
-  #recovery?: Recovery;
-  /** The functions that end the operations of `#findUnmovableValues` and `#checkSubscribers`. */
-  #unmovableValues: (() => void)[] = [];
+  #handleActivation?: () => void;
 
   constructor(
     readonly context: Context,
@@ -135,11 +117,11 @@ export abstract class AdapterService<Connections> implements Service {
       pingIntervalMs: 0,
       // A snapshot waits for, or refuses, work that a failover would simply lose.
       refusesReplicas: true,
+      adapter: { allowsRollouts: options.allowsRollouts === true },
     };
-    this.#callbackTimeoutMs = callbackTimeoutMs;
     this.#initialKeys = Object.keys(state);
     this.output = new Output(context);
-    this.work = new PendingWork(context.state, options.ignoredFeeds);
+    this.work = new PendingWork();
     this.#gate = new MoveGate(this.work, callbackTimeoutMs, !context.state.isInTestKit);
     this.#requests = new HttpRequests(this.output, this.work, (type, connection) =>
       this.dispatchRequest(type, connection),
@@ -148,21 +130,10 @@ export abstract class AdapterService<Connections> implements Service {
     if (this.#parts) this.#parts.context = context;
     this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
     this.#timers.attachContext(context);
-    this.#moduleTimeouts = new ModuleTimeouts(this.work);
-    context.state.callExternalHandler = (handler) => {
-      ignoreCurrentInput();
-      return this.work.serviceOwner.callFunction(handler);
-    };
-    context.state.handlePartsRestored = () => {
-      if (this.#youngPartCount < MIN_PROMOTED_PART_COUNT) return;
-      this.#youngPartCount = 0;
-      promoteYoungObjects();
-    };
     this.#delayFinish();
     if (!context.state.isInTestKit)
       process.prependListener("exit", () => context.isActive && this.output.flushText());
-    finishStartup();
-    // A client of the server's own port could not move.
+    // All clients come from the sidecar.
     httpServer.on("listening", () => httpServer.close());
     if (httpServer.listening) httpServer.close();
     options.handleStart?.(context);
@@ -171,10 +142,8 @@ export abstract class AdapterService<Connections> implements Service {
   protected abstract listConnectionParts(): Iterable<number>;
   protected abstract snapshotConnectionPart(key: number): Buffer | string | undefined;
   protected abstract restoreConnectionPart(key: number, part: Buffer | undefined): void;
-  /** Returns the connections of the part `key`, each with the application's values on it. */
-  protected abstract listConnectionValues(key: number): [Owner, unknown][];
-  protected abstract collectSocketProperties(socket: object): object | undefined;
-  protected abstract listOwners(): Owner[];
+  /** Returns the application's values on the connections of the part `key`. */
+  protected abstract listConnectionValues(key: number): unknown[];
   protected abstract snapshotConnections(): Connections;
   /** Registers all restored connections with the framework. Returns what calls their listeners. */
   protected abstract restoreConnections(
@@ -184,211 +153,120 @@ export abstract class AdapterService<Connections> implements Service {
   protected abstract getWindow(stream: number): SendWindow | undefined;
   abstract handleClose(stream: number, reason: CloseReason): void;
 
-  /** Records the initial values of the application's variables, once its main module has run. */
-  async observeVariables(): Promise<this> {
-    await setImmediate();
-    warmUpSerialization();
-    const { state, snapshot, localVariables = [] } = this.options;
-    const hooks = [snapshot, ...(this.#parts?.listSnapshotHooks() ?? [])];
-    this.#variableCheck = new VariableCheck(
-      state,
-      hooks,
-      localVariables,
-      () => this.listOwners(),
-      () => this.listFrameworkProperties(),
-    );
-    return this;
-  }
-
   listParts(): number[] {
     return [...this.listConnectionParts(), ...(this.#parts?.listKeys() ?? [])];
   }
 
   snapshotPart(key: number): Buffer | string | undefined {
-    const isApplicationPart = key >= FIRST_APPLICATION_KEY;
-    try {
-      if (isApplicationPart) return this.#parts?.snapshotPart(key);
-      // Besides the early failure, this has V8 compile the code of the snapshot ahead of the pause.
-      for (const [, value] of this.listConnectionValues(key)) checkValue(value);
-      return this.snapshotConnectionPart(key);
-    } catch (error) {
-      if (!(error instanceof MoveRefusedError)) throw error;
-      // The drain refuses the move for this part, or a forced pause does without it.
-      if (this.context.isActive) this.#uncopiedKeys.add(key);
-      else if (this.#isForced && isApplicationPart) return this.#salvagePart(key, error.message);
-      else throw error;
-    }
+    if (key >= FIRST_APPLICATION_KEY) return this.#parts?.snapshotPart(key);
+    // A value that cannot move then refuses the transfer ahead of its pause.
+    for (const value of this.listConnectionValues(key)) checkValue(value);
+    return this.snapshotConnectionPart(key);
   }
 
   restorePart(key: number, part: Buffer | undefined): unknown {
-    this.#youngPartCount++;
     if (key < FIRST_APPLICATION_KEY) return this.restoreConnectionPart(key, part);
     if (!this.#parts) throw new MoveRefusedError("the target lacks the option parts");
-    // A package's timer needs an owner to be matched with that of the source.
-    return this.work.backgroundOwner.callFunction(this.#parts.restorePart, this.#parts, [
-      key,
-      part,
-    ]);
+    return this.#parts.restorePart(key, part);
   }
 
-  findMoveBlocker(): string | undefined {
-    const subscriber =
-      this.context.state.subscriptions.size === 0 &&
-      findUndeclaredSubscriber(this.work.isIgnoredFeed);
-    return this.#gate.findBlocker() ?? (subscriber ? `${subscriber} cannot move` : undefined);
-  }
-
-  async handleDrain(move: MoveInfo): Promise<void> {
-    const scanProblem = await this.#variableCheck?.scanVariables(move);
-    if (scanProblem) this.#omissions.push(scanProblem);
-    for (const key of this.#uncopiedKeys) {
-      // It throws if the part still cannot move.
-      if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
-    }
-    await runInSlices(scanSubjects(this.work.listTimers()), TIMER_SCAN_TIMEOUT_MS, move.signal);
-    await this.#variableCheck?.rescanVariables(move);
-    this.#checkSubscribers();
-    this.work.classifyPackageTimers();
+  async handleDrain({ signal }: MoveInfo): Promise<void> {
     this.#requests.suspendRequests();
-    this.#findUnmovableValues(this.#uncopiedKeys);
-    for (const owner of this.#variableCheck ? this.listOwners() : []) {
-      this.#addUnmovableValue(owner, this.#variableCheck?.findUnreadableVariable(owner));
-    }
-    return this.#gate.drainWork(move);
+    await this.options.handleDrain?.();
+    return this.#gate.drainWork(signal);
   }
 
-  handleFreeze(move: MoveInfo): void {
-    this.#isForced = move.isForced;
-    for (const key of this.#uncopiedKeys) this.context.markDirty(key);
-    if (move.isForced) this.#findUnmovableValues(this.listConnectionParts());
-    this.#gate.startPause(move);
+  handleFreeze(): void {
+    this.#gate.startPause();
   }
 
   hasRunningWork(): boolean {
     return this.#gate.hasRunningWork();
   }
 
+  /** Before the cut of the subscriptions, only a client's listener counts. It may await a message. */
   isBusy(isBeforeCut = false): boolean {
-    if (isBeforeCut) return this.#gate.isBusyBeforeCut();
-    return this.#gate.isBusy(this.#requests.hasRecentRequest(this.#callbackTimeoutMs));
+    if (!isBeforeCut) return this.#gate.isBusy();
+    const { work } = this;
+    if (work.listOperations().some((it) => it.owner !== work.serviceOwner) && this.#gate.isBusy())
+      return true;
+    // The handlers of the messages just before the cut get the whole timeout.
+    this.#gate.startPause();
+    return false;
   }
 
   async snapshot(): Promise<Buffer> {
-    this.work.classifyPackageTimers();
-    const timers = snapshotTimers(this.work.listTimers());
     const { state = {}, snapshot } = this.options;
-    const hookValue: [unknown] | undefined = snapshot && [await snapshot.call(this.options)];
-    const [endedModuleTimers, repeatedTimeouts] = this.#moduleTimeouts.describeTimeouts(
-      (functions) => this.#variableCheck?.usesLocalVariable(functions) ?? false,
-    );
     const record: Snapshot<Connections> = {
       version: SNAPSHOT_VERSION,
-      ...this.#omitUnmovableValues({ hookValue }),
-      state: this.#omitUnmovableValues(state),
-      omissions: [...this.#omissions, ...this.work.listAbandonedFeeds()],
-      variables: this.#variableCheck?.snapshotVariables(this.#isForced),
+      hookValue: snapshot && [await snapshot.call(this.options)],
+      state,
       deletedKeys: this.#initialKeys.filter((key) => !Object.hasOwn(state, key)),
       restartedRequests: this.#requests.snapshotRequests(),
       connections: this.snapshotConnections(),
-      programKey: PROGRAM_KEY,
-      isForced: this.#isForced,
-      ...timers,
-      timerHistory: {
-        setupIds: this.work.setupTimerIds,
-        endedModuleTimers,
-      },
-      repeatedTimeouts,
-      loops: new Map(
-        this.listOwners().flatMap((owner) => {
-          const loop = describeLoop(owner);
-          return loop ? [[owner.connection.key, loop]] : [];
-        }),
-      ),
       movableTimers: this.#timers.snapshotTimers(),
       windows: Array.from(this.output.waitingWindows.values(), (it) => it.snapshotWindow()),
     };
     record.aliases = this.#parts?.aliases.listAliases(record);
-    return serializeValue(record, { allowsGetters: (it) => it === state || this.#isForced });
+    return serializeValue(record, { allowsGetters: (it) => it === state });
   }
 
   /** Runs the connection listeners too, because only until it returns can the target refuse. */
   async restore(bytes: Buffer): Promise<void> {
     const { state = {}, restore } = this.options;
-    const startTime = performance.now();
     let movedState = {};
+    let hookValue: [unknown] | undefined;
     const snapshot = deserializeValue<Snapshot<Connections>>(bytes, (copy, replacements) => {
+      if (copy.version !== SNAPSHOT_VERSION)
+        throw new Error(`the snapshot has version ${copy.version}, expected ${SNAPSHOT_VERSION}`);
       movedState = copy.state;
-      // Without `parts`, a reference to `state` stays a copy, which `restore` may rely on.
-      this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements.set(movedState, state));
+      // If `snapshot` has returned `state` itself, `restore` gets the copy, and may refill from it.
+      hookValue = copy.hookValue?.[0] === movedState ? [movedState] : copy.hookValue;
+      replacements.set(movedState, state);
+      this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements);
     });
-    const { version, hookValue, movableTimers, isForced = false } = snapshot;
-    if (version !== 1 && version !== SNAPSHOT_VERSION) {
-      throw new Error(`unknown snapshot version ${version}`);
+    const { omissions = [] } = snapshot;
+    // Such a source hands over without the option, but its own target would have checked these.
+    const [variable] = snapshot.variables?.modules ?? [];
+    if (variable && !this.options.allowsRollouts && !snapshot.isForced) {
+      const advice = "add allowsRollouts: true to the adapter's options to accept that";
+      throw new MoveRefusedError(`the undeclared variable ${variable.name} starts anew; ${advice}`);
     }
-    // The restore may wait for a command behind that of a consumer, and a forced move must not fail.
-    if (isForced) resumeConsumers();
     if (hookValue && !restore) throw new MoveRefusedError("the target lacks the option restore");
     for (const [key, { get, set }] of Object.entries(Object.getOwnPropertyDescriptors(state)))
       if (get && !set) Reflect.deleteProperty(movedState, key);
     Object.assign(state, movedState);
-    for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
-    this.#moduleTimeouts.restoreTimeouts(snapshot.repeatedTimeouts ?? []);
-    if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
+    for (const key of snapshot.deletedKeys) Reflect.deleteProperty(state, key);
+    this.#timers.restoreTimers(snapshot.movableTimers);
     this.#requests.suspendRequests(snapshot.restartedRequests);
-    const recovery = new Recovery(this.work, snapshot, startTime, this.#variableCheck);
+    const recovery = new Recovery(this.work);
     const callListeners = await this.restoreConnections(snapshot.connections, recovery);
-    for (const record of snapshot.windows ?? []) this.getWindow(record[0])?.restoreWindow(record);
+    for (const record of snapshot.windows) this.getWindow(record[0])?.restoreWindow(record);
     // A source with the option `snapshot` sends no value only if that could not move.
-    if (restore && (hookValue || !this.options.snapshot || !snapshot.omissions?.length))
-      await this.work.serviceOwner.callFunction(restore, this.options, hookValue);
-    this.#recovery = recovery;
-    await recovery.restoreListeners(callListeners);
+    if (restore && (hookValue || !this.options.snapshot || omissions.length === 0))
+      await Reflect.apply(restore, this.options, hookValue ?? []);
+    await recovery.restoreListeners(callListeners, this.context.state.timeouts.interrupt_ms);
+    this.#handleActivation = () => {
+      const subscriptions = [...this.context.state.subscriptions.values()];
+      const losses = [...omissions, ...subscriptions.flatMap((it) => it.lossCause ?? [])];
+      if (losses.length === 0) return;
+      console.warn(`a forced move loses state and closes all connections: ${losses.join("; ")}`);
+      for (const connection of recovery.connections) connection.interrupt();
+    };
   }
 
   async handleActivate(instance: InstanceInfo): Promise<void> {
-    const subscriptions = [...this.context.state.subscriptions.values()];
-    const lossCauses = subscriptions.flatMap((it) => it.lossCause ?? []);
-    const repeatTimeouts = () =>
-      this.#moduleTimeouts.repeatTimeouts(() => {
-        const [undoState, undoTimers] = [this.saveState(), this.#timers.saveTimers()];
-        return () => {
-          undoState();
-          undoTimers();
-        };
-      });
-    await this.#recovery?.finishRecovery(lossCauses, () => {
-      resumeSharedConsumers();
-      return repeatTimeouts();
-    });
-    this.#recovery = undefined;
+    this.#handleActivation?.();
+    this.#handleActivation = undefined;
     this.#parts?.forgetKeys();
-    resumeConsumers();
     this.#timers.startInitialTimers();
-    const repetition = repeatTimeouts();
-    resumeTimers(this.work.listTimers());
-    const { handleActivate } = this.options;
-    if (handleActivate) {
-      const activate = () =>
-        this.work.backgroundOwner.callFunction(handleActivate, this.options, [
-          this.context,
-          instance,
-        ]);
-      await (this.#variableCheck?.runInitializer(activate, handleActivate) ?? activate());
-    }
-    this.work.observeBackgroundIntervals();
-    await repetition;
+    await this.options.handleActivate?.(this.context, instance);
     this.#requests.resumeRequests();
   }
 
   handleAbort(): void {
     this.#gate.endPause();
-    this.#variableCheck?.forgetScan();
-    this.work.resumeFeeds();
     this.#parts?.forgetKeys();
-    this.#uncopiedKeys.clear();
-    this.#omissions = [];
-    for (const endOperation of this.#unmovableValues.splice(0)) endOperation();
-    resumeTimers(this.work.listTimers());
     this.#requests.resumeRequests();
   }
 
@@ -428,11 +306,6 @@ export abstract class AdapterService<Connections> implements Service {
     emitRequest(this.httpServer, type, connection);
   }
 
-  /** Returns the application's values that the framework's objects lose, as variables by name. */
-  protected listFrameworkProperties(): Map<string, unknown> {
-    return new Map();
-  }
-
   /** Returns whether a move may hold `request` back. */
   protected canRequestWait(_request: HttpRequest): boolean {
     return true;
@@ -469,50 +342,5 @@ export abstract class AdapterService<Connections> implements Service {
         .catch((error) => console.error("finishService failed:", error))
         .finally(endOperation);
     };
-  }
-
-  #checkSubscribers(): void {
-    const description = findUndeclaredSubscriber(this.work.isIgnoredFeed);
-    if (!description) return;
-    this.#unmovableValues.push(
-      this.work.startOperation(this.work.serviceOwner, description, "permanent", () =>
-        this.#omissions.push(description),
-      ),
-    );
-  }
-
-  /** Returns `values`, in a forced move without the properties that cannot move. */
-  #omitUnmovableValues<Values extends object>(values: Values): Partial<Values> {
-    if (!this.#isForced) return values;
-    const entries = Object.entries(values);
-    const movableEntries = entries.filter(([name, value]) => {
-      const problem = findProblem(value, { name, allowsGetters: (it) => it === values });
-      if (problem) this.#omissions.push(problem);
-      return !problem || !findProblem(value, { allowsGetters: () => true });
-    });
-    if (movableEntries.length === entries.length) return values;
-    return Object.fromEntries(movableEntries) as Partial<Values>;
-  }
-
-  /** Returns the part `key` with the current values of its getters, if it has no other `problem`. */
-  #salvagePart(key: number, problem: string): Buffer | undefined {
-    this.#omissions.push(problem);
-    try {
-      return this.#parts?.snapshotPart(key, true);
-    } catch (error) {
-      if (!(error instanceof MoveRefusedError)) throw error;
-    }
-  }
-
-  #findUnmovableValues(keys: Iterable<number>): void {
-    for (const [owner, value] of [...keys].flatMap((key) => this.listConnectionValues(key))) {
-      const problem = findProblem(value);
-      this.#addUnmovableValue(owner, problem && `a property (${problem})`);
-    }
-  }
-
-  #addUnmovableValue(owner: Owner, description: string | undefined): void {
-    if (description)
-      this.#unmovableValues.push(this.work.startOperation(owner, description, "permanent"));
   }
 }

@@ -82,7 +82,6 @@ export class HttpConnection extends Duplex {
   ) {
     super({ read() {} });
     this.owner = new Owner(work, {
-      key: stream,
       description: `the ${request.method} request of ${request.client_address}`,
       terminate: () => this.refuseRequest(500),
       interrupt: () => this.refuseRequest(503),
@@ -142,7 +141,6 @@ export class HttpConnection extends Duplex {
     if (this.phase !== "detached") this.handleDetach?.();
     this.phase = "detached";
     this.setTimeout(0);
-    this.owner.isRestartable = false;
     return this;
   }
 
@@ -160,19 +158,14 @@ export class HttpConnection extends Duplex {
   }
 
   /** Returns the application's properties of Node's request, and those of Fastify's. */
-  collectRequestValues(): (Record<string, unknown> | undefined)[] {
-    return [
-      collectProperties(this.message, REQUEST_KEYS, INITIAL_REQUEST_KEYS.length),
-      this.fastifyRequest && collectProperties(this.fastifyRequest, FASTIFY_REQUEST_KEYS),
-    ];
-  }
-
   snapshotProperties(): RequestRecord | undefined {
-    const [values, fastifyValues] = this.collectRequestValues();
+    const values = collectProperties(this.message, REQUEST_KEYS, INITIAL_REQUEST_KEYS.length);
+    const fastifyValues =
+      this.fastifyRequest && collectProperties(this.fastifyRequest, FASTIFY_REQUEST_KEYS);
     const head = this.#findHeadChanges();
     if (!values && !fastifyValues && !head) return;
-    const fastify = fastifyValues && splitProperties(fastifyValues, this.message);
-    return [...splitProperties(values ?? {}, this.message), head, fastify];
+    const fastify = fastifyValues && splitProperties(fastifyValues);
+    return [...splitProperties(values ?? {}), head, fastify];
   }
 
   #findHeadChanges(): HeadChanges | undefined {
@@ -323,7 +316,6 @@ export class HttpConnection extends Duplex {
     } else {
       this.output.flushText().startResponse(this.stream, status, headers);
       this.phase = "body";
-      this.owner.isRestartable = false;
     }
     return rest;
   }

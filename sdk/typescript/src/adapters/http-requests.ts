@@ -16,9 +16,7 @@ export type RequestEvent = [
 ];
 
 interface Entry {
-  event: RequestEvent;
   connection: HttpConnection;
-  startTime: number;
   /** How long a move has held the request back. */
   delayMs: number;
 }
@@ -46,8 +44,6 @@ export class HttpRequests {
     if (this.#queuedEvents && canWait) return void this.#queueEvent(event);
     const connection = new HttpConnection(this.output, this.work, stream, request, body);
     const { owner } = connection;
-    // Only a safe method may run twice (RFC 9110, section 9.2.1).
-    owner.isRestartable = request.method === "GET";
     const endOperation = this.work.startOperation(owner, "the response");
     connection.handleDetach = () => {
       this.#entries.delete(stream);
@@ -55,7 +51,7 @@ export class HttpRequests {
     };
     const startTime = performance.now();
     const delayMs = startTime - (this.#queueTimes.get(event) ?? startTime);
-    this.#entries.set(stream, { event, connection, startTime, delayMs });
+    this.#entries.set(stream, { connection, delayMs });
     this.dispatchRequest(type, connection);
   }
 
@@ -68,7 +64,7 @@ export class HttpRequests {
     const entry = this.#entries.get(stream);
     if (!entry) return event !== undefined;
     const { connection, delayMs } = entry;
-    if (delayMs === 0 || connection.owner.isRestartable) connection.abandonRequest();
+    if (delayMs === 0 || connection.request.method === "GET") connection.abandonRequest();
     else {
       // Its listener gets as much time to read the body as it would have had without the move.
       const abandonRequest = () => this.#entries.has(stream) && connection.abandonRequest();
@@ -80,12 +76,6 @@ export class HttpRequests {
   #queueEvent(event: RequestEvent): void {
     this.#queuedEvents?.set(event[1], event);
     this.#queueTimes.set(event, performance.now());
-  }
-
-  /** Returns whether a request has started within `ageMs`, and may thus be answered soon. */
-  hasRecentRequest(ageMs: number): boolean {
-    const time = performance.now() - ageMs;
-    return [...this.#entries.values()].some(({ startTime }) => startTime > time);
   }
 
   /** Holds new requests back, so that overlapping ones cannot block a move. */
@@ -102,8 +92,7 @@ export class HttpRequests {
 
   /** Returns the requests for the target to handle. If the move is aborted, they go on here. */
   snapshotRequests(): RequestEvent[] {
-    const running = [...this.#entries.values()].filter((it) => it.connection.owner.isRestartable);
-    return [...running.map(({ event }) => event), ...(this.#queuedEvents?.values() ?? [])];
+    return [...(this.#queuedEvents?.values() ?? [])];
   }
 }
 

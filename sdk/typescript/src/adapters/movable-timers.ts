@@ -18,8 +18,6 @@ export interface TimersRecord {
 export class Timers<Handlers extends Record<string, (...values: never[]) => unknown>> {
   #record: TimersRecord = { nextId: 1, entries: new Map() };
   #context?: Context;
-  /** Above 0 from `saveTimers` until its undo. */
-  #firstClearableId = 0;
   /** By id, the timers that were set without an adapter. */
   #localTimers = new Map<number, { timer: NodeJS.Timeout; deadline: number }>();
 
@@ -48,7 +46,7 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
   }
 
   clear(id: number | undefined): void {
-    if (id === undefined || id < this.#firstClearableId || !this.#record.entries.delete(id)) return;
+    if (id === undefined || !this.#record.entries.delete(id)) return;
     clearTimeout(this.#localTimers.get(id)?.timer);
     if (!this.#localTimers.delete(id)) this.#context?.cancelTimer(FIRST_APPLICATION_KEY + id);
   }
@@ -76,29 +74,16 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
     work.callListener(this.handlers[name], this.handlers, name, values, work.serviceOwner);
   }
 
-  /** @internal Keeps the timers so far until the returned function, which clears all later ones. */
-  saveTimers(): () => void {
-    const firstId = this.#record.nextId;
-    this.#firstClearableId = firstId;
-    return () => {
-      this.#firstClearableId = 0;
-      for (let id = firstId; id < this.#record.nextId; id++) this.clear(id);
-    };
-  }
-
   /** @internal */
   snapshotTimers(): TimersRecord {
     return this.#record;
   }
 
   /** @internal */
-  restoreTimers(record: TimersRecord, isForced: boolean): void {
-    for (const [id, [name]] of record.entries) {
-      if (this.handlers[name]) continue;
+  restoreTimers(record: TimersRecord): void {
+    for (const [name] of record.entries.values()) {
       const cause = `a timer is pending for the handler ${name}, which the target lacks`;
-      if (!isForced) throw new MoveRefusedError(cause);
-      console.warn(`a move loses work: ${cause}`);
-      record.entries.delete(id);
+      if (!this.handlers[name]) throw new MoveRefusedError(cause);
     }
     this.#record = record;
     this.#localTimers.clear();

@@ -1,7 +1,6 @@
 /** Keeps an object single although several parts, or a part and the snapshot, each carry a copy. */
 
 import { assignContents, listContainers, replaceReferences } from "./containers.js";
-import { isInitialObject } from "./variables/initial-objects.js";
 
 /** The index of the application's value among the containers of a part, after `[name, value]`. */
 const ROOT_INDEX = 1;
@@ -44,9 +43,8 @@ export class PartAliases {
     });
   }
 
-  recordTargetPart(key: number, part: object, replacements: Map<unknown, object>): void {
-    const containers = listContainers(part).map((it) => replacements.get(it) ?? it);
-    this.#containers.set(key, containers);
+  recordTargetPart(key: number, part: object): void {
+    this.#containers.set(key, listContainers(part));
   }
 
   /** Merges the copies in parts, and adds those in the snapshot to `replacements`. */
@@ -57,17 +55,14 @@ export class PartAliases {
       const root = locations.find(([, index]) => index === ROOT_INDEX);
       const ownObject = replacements.get(snapshotCopy);
       const object = ownObject ?? this.#getObject(root ?? locations[locations.length - 1]);
-      if (!object || (!ownObject && isInitialObject(object))) continue;
+      if (!object) continue;
       if (snapshotCopy && !root && !ownObject) assignContents(object, snapshotCopy);
       for (const copy of [snapshotCopy, ...locations.map((it) => this.#getObject(it))])
         if (copy && copy !== object) replacements.set(copy, object);
       for (const [key] of locations) keys.add(key);
     }
     const containers = [...keys].flatMap((key) => this.#containers.get(key) ?? []);
-    replaceReferences(
-      containers.filter((it) => !isInitialObject(it)),
-      replacements,
-    );
+    replaceReferences(containers, replacements);
   }
 
   #getObject([key, index]: Location): object | undefined {

@@ -33,11 +33,6 @@ export class Parts<Value = unknown> {
   }
 
   /** @internal */
-  listSnapshotHooks(): unknown[] {
-    return [this.hooks.list, this.hooks.snapshot];
-  }
-
-  /** @internal */
   listKeys(): number[] {
     return Array.from(this.hooks.list(), (name) => this.#getKey(name));
   }
@@ -51,16 +46,13 @@ export class Parts<Value = unknown> {
   }
 
   /** @internal */
-  snapshotPart(key: number, allowsGetters = false): Buffer | undefined {
+  snapshotPart(key: number): Buffer | undefined {
     const name = this.#names[key - FIRST_APPLICATION_KEY];
     const value = this.hooks.snapshot(name);
     this.aliases.recordSourcePart(key);
     if (value === undefined) return;
     const part = [name, value];
-    const bytes = serializeValue(part, {
-      name: `part ${name}`,
-      allowsGetters: () => allowsGetters,
-    });
+    const bytes = serializeValue(part, { name: `part ${name}` });
     this.aliases.recordSourcePart(key, part);
     return bytes;
   }
@@ -68,9 +60,7 @@ export class Parts<Value = unknown> {
   /** @internal */
   restorePart(key: number, part: Buffer | undefined): unknown {
     const [name, value] = part
-      ? deserializeValue<[string, Value]>(part, (copy, replacements) =>
-          this.aliases.recordTargetPart(key, copy, replacements),
-        )
+      ? deserializeValue<[string, Value]>(part, (copy) => this.aliases.recordTargetPart(key, copy))
       : [this.#restoredNames.get(key)];
     if (name === undefined) return;
     this.#restoredNames.set(key, name);

@@ -1,17 +1,14 @@
 /**
  * Moves what the application has set on a request. A class instance cannot move, so the target's
- * middlewares create it again, and it then gets the source's fields. See journal/node-variables.md.
+ * middlewares create it again. An HTTP session then gets the source's fields.
  */
 
 import { isDeepStrictEqual } from "node:util";
 
 import { collectProperties, isMovable } from "./value-graph.js";
-import { isInitialObject } from "./variables/initial-objects.js";
-import { isApplicationData, isObject } from "./variables/value-kinds.js";
 
 /** Session middlewares put the application's fields in an instance of their own class. */
 const SESSION_NAME = "session";
-const SESSION_STORE_NAME = "sessionStore";
 
 /** The values that move, and the name of each other one with those of its fields that move. */
 export type RequestProperties = [
@@ -26,28 +23,17 @@ interface SessionRequest {
   sessionStore?: { createSession?(request: object, session: object): void };
 }
 
-/** By instance: the only request that refers to it, or null. A shared one is the service's state. */
-const owningRequests = new WeakMap<object, object | null>();
-
-/** Separates the `values` of `request` that move from the others, which it deletes from `values`. */
+/** Separates the `values` of a request that move from the others, which it deletes from `values`. */
 export function splitProperties(
   values: Record<string, unknown>,
-  request: object,
-  visited = new Set<object>(),
+  isNested = false,
 ): RequestProperties {
   const instances: RequestProperties[1] = [];
   for (const [name, value] of Object.entries(values)) {
     if (isMovable(value)) continue;
     delete values[name];
-    const hasFields =
-      isObject(value) &&
-      !visited.has(value) &&
-      name !== SESSION_STORE_NAME &&
-      (name === SESSION_NAME || isApplicationData(value)) &&
-      !isInitialObject(value) &&
-      claimInstance(value, request);
-    const fields = hasFields && collectFields(value);
-    instances.push(fields ? [name, splitProperties(fields, request, visited.add(value))] : [name]);
+    const hasFields = !isNested && name === SESSION_NAME && isObject(value);
+    instances.push(hasFields ? [name, splitProperties(collectFields(value), true)] : [name]);
   }
   return [values, instances];
 }
@@ -65,7 +51,7 @@ export function applyProperties(target: object, [values, instances]: RequestProp
     const instance = Reflect.get(target, name);
     if (fields ? !isObject(instance) : !(name in target))
       missingInstances.push([name, fields, isPartial]);
-    else if (fields && !isInitialObject(instance)) {
+    else if (fields) {
       // A new revision of a class may have more fields.
       if (!isPartial && (name === SESSION_NAME || Array.isArray(instance)))
         deleteOtherFields(instance, fields);
@@ -104,8 +90,6 @@ function deleteOtherFields(instance: object, [values, instances]: RequestPropert
   while (isArray && instance.length > 0 && !(instance.length - 1 in instance)) instance.pop();
 }
 
-function claimInstance(instance: object, request: object): boolean {
-  const isOwned = !owningRequests.has(instance) || owningRequests.get(instance) === request;
-  owningRequests.set(instance, isOwned ? request : null);
-  return isOwned;
+function isObject(value: unknown): value is object {
+  return typeof value === "object" && value !== null;
 }

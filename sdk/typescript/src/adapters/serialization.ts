@@ -1,6 +1,6 @@
 /**
  * Serializes an application's values by the structured clone algorithm. A second value follows with
- * what that algorithm omits. Release 0.3.0 neither writes nor reads it.
+ * what that algorithm omits.
  */
 
 import { types } from "node:util";
@@ -15,13 +15,11 @@ import {
   replaceReferences,
 } from "./containers.js";
 import { checkValue, type GraphOptions, type ValueGraph } from "./value-graph.js";
-import { findConstant, findSymbol, getConstantId } from "./variables/initial-objects.js";
 
 /** V8's serializer is recursive, and a client can send a value that overflows its stack. */
 const MAX_DIRECT_DEPTH = 256;
 /** Precedes a flattened value. V8's own output starts with 0xff. */
 const FLAT_TAG = 0;
-const WARM_UP_ROUND_COUNT = 20;
 /** In the order of their tags in the output of `v8.serialize`. */
 const VIEW_TYPES = `Int8Array Uint8Array Uint8ClampedArray Int16Array Uint16Array Int32Array
   Uint32Array Float32Array Float64Array DataView Buffer BigInt64Array BigUint64Array
@@ -30,8 +28,6 @@ const VIEW_TYPES = `Int8Array Uint8Array Uint8ClampedArray Int16Array Uint16Arra
 const SHARED_VIEW_FLAG = 64;
 
 interface Details extends Partial<Pick<ValueGraph, "prototypes" | "hiddenFields">> {
-  /** The objects that a module has created at its start. */
-  constants?: [object, id: number][];
   /** The expressions whose `lastIndex` is not 0. */
   lastIndexes?: [RegExp, number][];
 }
@@ -39,26 +35,15 @@ interface Details extends Partial<Pick<ValueGraph, "prototypes" | "hiddenFields"
 /** A container whose child containers are replaced by `[index]`, an index among the nodes. */
 type FlatNode = object;
 
-/** Shows V8 each kind of value, or the first snapshot would deoptimize the check of values. */
-export function warmUpSerialization(): void {
-  const leaves = [0.5, "", undefined, null, true, new Date(), Buffer.alloc(0)];
-  const containers = [new Map([[1, 1]]), new Set([1]), [], [0.5], Array(1), Object.create(null)];
-  const value = { leaves, containers, alias: leaves };
-  for (let round = 0; round < WARM_UP_ROUND_COUNT; round++) deserializeValue(serializeValue(value));
-}
-
 /** Throws as `checkValue` does. */
 export function serializeValue(value: unknown, options?: GraphOptions): Buffer {
   const { objects, depth, buffers, prototypes, hiddenFields } = checkValue(value, options);
-  const constants: Details["constants"] = [];
   const lastIndexes: Details["lastIndexes"] = [];
   for (const object of objects) {
     if (object instanceof RegExp && object.lastIndex !== 0)
       lastIndexes.push([object, object.lastIndex]);
-    const id = getConstantId(object);
-    if (id !== undefined) constants.push([object, id]);
   }
-  const details: Details = { prototypes, hiddenFields, constants, lastIndexes };
+  const details: Details = { prototypes, hiddenFields, lastIndexes };
   const serializer = new ViewSerializer(listSharedBuffers(buffers));
   const isFlat = depth > MAX_DIRECT_DEPTH;
   if (isFlat) serializer.writeRawBytes(Buffer.of(FLAT_TAG));
@@ -74,20 +59,17 @@ export function deserializeValue<T>(
   addReplacements?: (value: T, replacements: Map<unknown, object>) => void,
 ): T {
   const [value, details] = readValues<T>(bytes);
-  const { prototypes = [], hiddenFields = [], constants = [], lastIndexes = [] } = details;
+  const { prototypes = [], hiddenFields = [], lastIndexes = [] } = details;
   for (const [expression, lastIndex] of lastIndexes) expression.lastIndex = lastIndex;
   for (const [object, prototype] of prototypes) Object.setPrototypeOf(object, prototype);
   const replacements = new Map<unknown, object>();
-  for (const [copy, id] of constants) {
-    const constant = findConstant(id, copy);
-    if (constant) replacements.set(copy, constant);
-  }
   addReplacements?.(value, replacements);
   if (replacements.size > 0) replaceReferences(listContainers([value, hiddenFields]), replacements);
   for (const [object, name, child, isEnumerable] of hiddenFields) {
-    // A new revision may have dropped the symbol.
-    const key = typeof name === "string" ? name : findSymbol(name[0]);
-    if (key !== undefined) defineField(object, key, child, isEnumerable);
+    // Release 0.4.0 also sends a module's own symbols, by number.
+    const key =
+      typeof name === "string" ? name : typeof name[0] === "string" && Symbol.for(name[0]);
+    if (key !== false) defineField(object, key, child, isEnumerable);
   }
   return value;
 }
@@ -97,13 +79,13 @@ function readValues<T>(bytes: Buffer): [T, Details] {
   const deserializer = new ViewDeserializer(isFlat ? bytes.subarray(1) : bytes);
   deserializer.readHeader();
   const value = deserializer.readValue();
-  const details = deserializer.readOptionalValue();
-  if (!isFlat) return [value, details ?? {}];
+  const details = deserializer.readValue();
+  if (!isFlat) return [value, details];
   const nodes: FlatNode[] = value;
   for (const node of nodes) {
     replaceChildren(node, (child) => (Array.isArray(child) ? nodes[child[0]] : child));
   }
-  return [nodes[0] as T, details ? nodes[1] : {}];
+  return [nodes[0] as T, nodes[1]];
 }
 
 class ViewSerializer extends DefaultSerializer {
@@ -123,15 +105,6 @@ class ViewSerializer extends DefaultSerializer {
 
 /** Node's own returns views of its input, whose `buffer` has the values of all clients. */
 class ViewDeserializer extends DefaultDeserializer {
-  readOptionalValue(): Details | undefined {
-    try {
-      return this.readValue();
-    } catch {
-      // A deserializer has no other way to report the end of its input.
-      return undefined;
-    }
-  }
-
   _readHostObject(): ArrayBufferView {
     const tag = this.readUint32();
     const byteLength = this.readUint32();

@@ -4,7 +4,6 @@ import { types } from "node:util";
 
 import { MoveRefusedError } from "../holds.js";
 import { isContainer, isLeaf, listChildren } from "./containers.js";
-import { getSymbolId, type SymbolId } from "./variables/initial-objects.js";
 
 export interface ValueGraph {
   objects: Set<object>;
@@ -14,7 +13,12 @@ export interface ValueGraph {
   /** The plain objects whose prototype is not `Object.prototype`. */
   prototypes: [object, prototype: object | null][];
   /** The properties that are not enumerable, or whose key is a symbol. */
-  hiddenFields: [object, key: string | [SymbolId], value: unknown, isEnumerable: boolean][];
+  hiddenFields: [
+    object,
+    key: string | [registeredKey: string],
+    value: unknown,
+    isEnumerable: boolean,
+  ][];
 }
 
 export interface GraphOptions {
@@ -80,7 +84,7 @@ export function collectProperties(
   const addProperty = (key: PropertyKey) => {
     const value = Reflect.get(socket, key);
     if (typeof value === "function" || typeof value?.hasRef === "function") return;
-    // The check of variables compares such a value instead.
+    // Programs hide handles under symbols.
     if (typeof key === "symbol" && !isMovable(value)) return;
     properties ??= {};
     properties[key] = value;
@@ -89,7 +93,7 @@ export function collectProperties(
   for (let index = skippedCount; index < keys.length; index++)
     if (!frameworkKeys.has(keys[index])) addProperty(keys[index]);
   for (const key of Object.getOwnPropertySymbols(socket))
-    if (getSymbolId(key) !== undefined) addProperty(key);
+    if (Symbol.keyFor(key) !== undefined) addProperty(key);
   return properties;
 }
 
@@ -119,7 +123,7 @@ function listFields(entry: Entry, graph: ValueGraph, roots: Entry[], options: Gr
       continue;
     }
     // Programs hide methods and handles in such properties, to keep them from serializers.
-    const id = typeof key === "string" ? key : getSymbolId(key);
+    const id = typeof key === "string" ? key : Symbol.keyFor(key);
     if (get || id === undefined || !isHiddenValueMovable(value)) continue;
     graph.hiddenFields.push([object, typeof key === "string" ? key : [id], value, enumerable]);
     roots.push([value, String(key), 1]);

@@ -55,7 +55,7 @@ export class ServiceTester {
 
   /**
    * Runs each instance as a process of `command`, such as `["node", "chat.js"]`. It is slower than
-   * `start`, but an adapter then checks variables and feeds as it does in a cluster.
+   * `start`, but each instance then has its own module variables and timers, as in a rollout.
    */
   static startProgram(command: string[], options: TesterOptions = {}) {
     return ServiceTester.#startMover(command, options);

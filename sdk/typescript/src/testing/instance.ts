@@ -5,7 +5,14 @@ import { setImmediate } from "node:timers/promises";
 import { FrameReader, FrameWriter, readUint64 } from "../codec.js";
 import { Context } from "../context.js";
 import { Dispatcher } from "../dispatcher.js";
-import { ANSWERS_UPGRADES_FLAG, CHECKPOINTS_FLAG, Command, Event, Reply } from "../frames.js";
+import {
+  ANSWERS_UPGRADES_FLAG,
+  CHECKPOINTS_FLAG,
+  Command,
+  Event,
+  IMAGE_FLAG,
+  Reply,
+} from "../frames.js";
 import type { Awaitable, Service, StopReason } from "../service.js";
 import { InstanceState } from "../state.js";
 import { Program } from "./program.js";
@@ -43,6 +50,8 @@ export class Instance {
   service?: Service;
   answersUpgrades = false;
   refusesReplicas = false;
+  /** Its moves in the kit are rollouts, which are never forced. */
+  isAdapter = false;
   /** The commands that the service has written, for the caller to remove. */
   readonly commands: Frame[] = [];
   /** How many of `commands` precede the latest snapshot. */
@@ -68,6 +77,7 @@ export class Instance {
     this.service = await createService(context);
     this.answersUpgrades = Boolean(this.service.handleWebSocketUpgrade);
     this.refusesReplicas = Boolean(this.service.settings?.refusesReplicas);
+    this.isAdapter = Boolean(this.service.settings?.adapter);
     this.#dispatcher = new Dispatcher(this.service, context, this.#state);
   }
 
@@ -78,6 +88,7 @@ export class Instance {
     const flags = (await this.#takeReply("Hello")).payload.readUInt32LE(8);
     this.answersUpgrades = (flags & ANSWERS_UPGRADES_FLAG) !== 0;
     this.refusesReplicas = (flags & CHECKPOINTS_FLAG) === 0;
+    this.isAdapter = (flags & IMAGE_FLAG) !== 0;
   }
 
   #handleFrame(frame: Frame): undefined {

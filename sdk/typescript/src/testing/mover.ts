@@ -55,7 +55,8 @@ export class Mover {
    * Delivers `event` after the parts were copied and before the snapshot, where a missed `markDirty`
    * loses its change. Returns the commands of the source, and then those of the target.
    */
-  async moveService(event?: Frame, isForced = false): Promise<Frame[]> {
+  async moveService(event?: Frame, isForceRequested = false): Promise<Frame[]> {
+    const isForced = isForceRequested && !this.holder.isAdapter;
     // A forced move may close connections, so the two instances differ from then on.
     if (isForced) await this.#stopReference();
     const { holder: source, reference } = this;
@@ -64,7 +65,11 @@ export class Mover {
       failsOver
         ? source.copyParts(Event.Track, 1)
         : source.copyParts(Event.Prepare, Number(isForced));
-    const earlyParts = await listParts();
+    const earlyParts = await listParts().catch((error): Parts => {
+      // The source repeats a refusal in its next answer.
+      if (error instanceof MoveError && error.isRefusal) return new Map();
+      throw error;
+    });
     const parts = new Map(earlyParts);
     for (const instance of reference ? [source, reference] : [source]) {
       if (event) await instance.sendEvent(event.type, event.id, event.payload);
@@ -94,7 +99,7 @@ export class Mover {
     if (reference) {
       await reference.drainProgram();
       if (this.holder !== source) await reference.waitUntilIdle();
-      checkCommands(commands, takeCommands(reference));
+      checkCommands(commands, takeCommands(reference), source.isAdapter);
     }
     return [...commands, ...takeCommands(this.holder)];
   }
@@ -156,15 +161,18 @@ function checkParts(copied: Parts, expected: Parts): void {
 }
 
 /** Only the order of each stream's commands matters. */
-function checkCommands(actual: Frame[], expected: Frame[]): void {
+function checkCommands(actual: Frame[], expected: Frame[], isAdapter: boolean): void {
   const [actualRows, expectedRows] = [actual, expected].map((frames) =>
     [...frames]
       .sort((left, right) => left.id - right.id)
       .map(({ type, id, payload }) => [Command[type], id, payload.toString("latin1")]),
   );
   if (isDeepStrictEqual(actualRows, expectedRows)) return;
+  const problem = isAdapter
+    ? "a rollout resets state that the program does not declare"
+    : "the snapshot is incomplete";
   throw new MoveError(
-    `the snapshot is incomplete: the moved service sent ${inspect(actualRows)}, ` +
+    `${problem}: the moved service sent ${inspect(actualRows)}, ` +
       `but one that never moved sent ${inspect(expectedRows)}`,
   );
 }

@@ -29,6 +29,9 @@ else {
   const restore = (count) => {
     userCount = count;
   };
-  await serveSocketIo(io, isPorted ? { snapshot: () => userCount, restore } : {});
+  await serveSocketIo(
+    io,
+    isPorted ? { allowsRollouts: true, snapshot: () => userCount, restore } : {},
+  );
   process.exit();
 }

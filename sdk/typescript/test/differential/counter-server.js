@@ -14,7 +14,7 @@ sockets.on("connection", (socket) => {
 
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
-  const options = { "without-state": {}, "local-state": { localVariables: ["state"] } };
-  await serveWebSockets(sockets, options[process.argv[2]] ?? { state });
+  const options = process.argv[2] === "local-state" ? {} : { state };
+  await serveWebSockets(sockets, { ...options, allowsRollouts: true });
   process.exit();
 }

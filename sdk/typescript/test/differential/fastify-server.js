@@ -38,6 +38,6 @@ app.post("/count", async ({ body }) => ({ isEqual: body.lineCount === state.line
 if (process.env.PORT) await app.listen({ port: Number(process.env.PORT), host: "127.0.0.1" });
 else {
   await app.ready();
-  await serveWebSockets(app.websocketServer, { server: app.server, state });
+  await serveWebSockets(app.websocketServer, { server: app.server, state, allowsRollouts: true });
   process.exit();
 }

@@ -30,6 +30,6 @@ useServer({ schema, roots }, sockets);
 
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
-  await serveWebSockets(sockets);
+  await serveWebSockets(sockets, { allowsRollouts: true });
   process.exit();
 }

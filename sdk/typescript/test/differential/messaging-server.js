@@ -53,6 +53,6 @@ io.of(/^\/match-\d+$/).on("connection", (socket) => {
 
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
-  await serveSocketIo(io);
+  await serveSocketIo(io, { allowsRollouts: true });
   process.exit();
 }

@@ -35,7 +35,8 @@ function createCounter() {
 
 const pattern = process.argv[2];
 const redisUrl = new URL(process.env.REDIS_URL);
-const redis = await createClient({ url: redisUrl.href }).connect();
+const usesRedis = ["closure-id", "queue", "rebuilt"].includes(pattern);
+const redis = usesRedis && (await createClient({ url: redisUrl.href }).connect());
 const processId = randomUUID();
 const server = createServer();
 const sockets = new WebSocketServer({ server });
@@ -147,6 +148,6 @@ if (pattern === "queue") relayJobs();
 
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
-  await serveWebSockets(sockets, { state, localVariables: ["requestCount"] });
+  await serveWebSockets(sockets, { state, allowsRollouts: true });
   process.exit();
 }

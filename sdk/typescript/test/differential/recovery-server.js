@@ -28,14 +28,18 @@ io.engine.use((request, _, next) => {
 });
 
 io.on("connection", (socket) => {
-  socket.once("claim", () => socket.emit("prize", ++scoreboard.total));
+  const claimPrize = () => {
+    socket.data.hasClaimed = true;
+    socket.emit("prize", ++scoreboard.total);
+  };
+  if (!socket.data.hasClaimed) socket.once("claim", claimPrize);
   socket.on("say", (number) => io.emit("line", number));
   socket.on("publish", () => io.emit("scores", { scoreboard, bytes: Buffer.of(1, 2) }));
   socket.on("describe", (text, acknowledge) =>
     acknowledge([text.length, socket.request.session.getUser()]),
   );
   socket.on("start", (round, delayMs) => timers.set("endRound", delayMs, round));
-  socket.on("delay", (number) => void setTimeout(() => socket.emit("delayed", number), 10));
+  socket.on("delay", (number) => sleep(10).then(() => socket.emit("delayed", number)));
   socket.onAny(async (name, number) => {
     if (name === "echo") socket.emit("echo", await sleep(10, number));
   });
@@ -44,6 +48,7 @@ io.on("connection", (socket) => {
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
   await serveSocketIo(io, {
+    allowsRollouts: true,
     timers,
     snapshot: () => scoreboard.total,
     restore: (total) => Object.assign(scoreboard, { total }),

@@ -1,8 +1,10 @@
 // The examples of the ws manual, one on each path, with its heartbeat and a relay from Redis.
+// With the argument "ported", it also stays exact through rollouts.
 
 import { on } from "node:events";
 import { createServer } from "node:http";
 import { Readable } from "node:stream";
+import { finished } from "node:stream/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { createClient } from "redis";
@@ -47,7 +49,6 @@ const routes = {
     });
   },
   "/login"(socket, request) {
-    const timer = setTimeout(() => socket.close(4001, "no login"), 1000);
     const addCommands = () =>
       socket.on("message", (data) => {
         if (data.length > 100) socket.send(`${data.length} bytes`);
@@ -57,12 +58,15 @@ const routes = {
         else if (`${data}` === "cheat") kickClient(socket, "banned");
         else socket.send(`${request.user.name} ${socket.token}`);
       });
-    socket.once("message", (token) => {
-      clearTimeout(timer);
-      socket.token = `${token}`;
-      addCommands();
-    });
-    if (isRecovered(socket) && socket.token) addCommands();
+    if (socket.token) addCommands();
+    else {
+      const timer = setTimeout(() => socket.close(4001, "no login"), 1000);
+      socket.once("message", (token) => {
+        clearTimeout(timer);
+        socket.token = `${token}`;
+        addCommands();
+      });
+    }
     socket.on("pong", (data) => data.length > 0 && socket.send(`pong ${data}`));
     socket.on("ping", (data) => socket.send(`ping ${data}`));
   },
@@ -70,6 +74,22 @@ const routes = {
     socket.isRelay = true;
   },
 };
+
+// A rollout waits only for the promises that listeners return, and repeats the connection listener.
+const echoMessages = (socket) =>
+  socket.on("message", async (data) => socket.send(await redis.echo(`${data}`)));
+const portedRoutes = {
+  "/stream-loop": echoMessages,
+  "/event-loop": echoMessages,
+  "/then": echoMessages,
+  "/download"(socket) {
+    socket.on("message", () => {
+      const chunks = Readable.from(Array(256).fill(Buffer.alloc(65536)));
+      return finished(chunks.pipe(createWebSocketStream(socket)), { readable: false });
+    });
+  },
+};
+if (process.argv[2] === "ported") Object.assign(routes, portedRoutes);
 
 sockets.on("connection", (socket, request) => {
   socket.on("error", () => {}).on("pong", () => Object.assign(socket, { isAlive: true }));
@@ -99,6 +119,7 @@ if (process.env.PORT) {
   server.listen(process.env.PORT, "127.0.0.1");
 } else {
   await serveWebSockets(sockets, {
+    allowsRollouts: true,
     handleStart(context) {
       const handleMessage = (_, message) => relayMessage(`${message}`);
       const options = { publisher: redis, subscriber, handleMessage };

@@ -47,6 +47,6 @@ setContentInitializor(async (doc) => {
 
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
-  await serveWebSockets(sockets, { server, parts });
+  await serveWebSockets(sockets, { server, parts, allowsRollouts: true });
   process.exit();
 }

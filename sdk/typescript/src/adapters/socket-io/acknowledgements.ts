@@ -1,4 +1,4 @@
-/** The acknowledgements that the server awaits. Their callbacks cannot move, so they block a move. */
+/** The acknowledgements that the server awaits. Their callbacks cannot move, so a rollout waits for them. */
 
 import type { Owner } from "../work/owner.js";
 import { AcknowledgementError } from "../work/pending-work.js";
@@ -6,20 +6,11 @@ import type { Callback } from "./internals.js";
 
 const DESCRIPTION = "an acknowledgement that the server awaits";
 
-/** Returns the callback to give to Socket.IO. At most one of `callback` and `fail` runs. */
-export function trackAcknowledgement(owner: Owner, callback: Callback, fail?: Callback): Callback {
-  let isPending = true;
-  const failOperation = () => {
-    isPending = false;
-    if (!fail) return;
-    const error = new AcknowledgementError("a forced move has interrupted the acknowledgement");
-    owner.work.callListener(fail, undefined, "acknowledgement", [error], owner);
-  };
-  const endOperation = owner.work.startOperation(owner, DESCRIPTION, "client", failOperation);
+/** Returns the callback to give to Socket.IO. */
+export function trackAcknowledgement(owner: Owner, callback: Callback): Callback {
+  const endOperation = owner.work.startOperation(owner, DESCRIPTION, "client");
   return function (this: unknown, ...values) {
     endOperation();
-    if (!isPending) return;
-    isPending = false;
     owner.work.callListener(callback, this, "acknowledgement", values, owner);
   };
 }

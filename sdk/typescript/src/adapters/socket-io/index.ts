@@ -1,5 +1,7 @@
 /** Makes a Socket.IO server movable. See docs/adapters.md. */
 
+import "../namespace-request.js";
+
 import { createServer } from "node:http";
 
 import type { Server } from "socket.io";
@@ -26,7 +28,7 @@ export function serveSocketIo(io: AnyServer, options: AdapterOptions = {}): Prom
   return serve(async (context) => {
     const service = createSocketIoService(context, io, options) as SocketIoService;
     await service.redisRelay?.waitUntilConnected();
-    return service.observeVariables();
+    return service;
   });
 }
 

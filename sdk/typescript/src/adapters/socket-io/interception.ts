@@ -4,7 +4,6 @@
  * in a move's pause. Servers without the adapter keep their behaviour.
  */
 
-import { type Listener, observeListeners } from "../work/listeners.js";
 import { Owner } from "../work/owner.js";
 import { AcknowledgementError, type PendingWork } from "../work/pending-work.js";
 import {
@@ -44,18 +43,14 @@ let isPatched = false;
 export function observeServer(io: InternalServer, observer: Observer): void {
   if (Object.getPrototypeOf(io.of("/")) !== Namespace.prototype) {
     throw new TypeError(
-      "io is from another copy of socket.io than the one that splice-sdk resolves",
+      "io is from another copy of socket.io than the one that splice-sdk imports; " +
+        "if you bundle the server, bundle both packages or neither",
     );
   }
   observers.set(io, observer);
   if (isPatched) return;
   isPatched = true;
   tolerateAcknowledgementErrors();
-  observeListeners(
-    Socket.prototype,
-    ["onAny", "prependAny", "onAnyOutgoing", "prependAnyOutgoing", "use"],
-    ["offAny", "offAnyOutgoing"],
-  );
   interceptConnects();
   interceptEvents();
   interceptAcknowledgements(Object.getPrototypeOf(io.local));
@@ -112,7 +107,7 @@ function interceptConnects(): void {
   interceptMethod(Namespace.prototype, "run", (namespace, values, _, run) => {
     const [socket] = values;
     socket.conn.assignPredictableId(socket);
-    getOwner(socket).callFunction(run, namespace, values);
+    run.apply(namespace, values);
   });
 }
 
@@ -128,7 +123,6 @@ function interceptEvents(): void {
   });
   interceptMethod(Socket.prototype, "emitReserved", (socket, [name, ...values], { work }) => {
     const owner = getOwner(socket);
-    owner.hasInput = true;
     if (name === "disconnect") {
       socket.conn.markDirty();
       work.releaseOwner(owner);
@@ -141,7 +135,6 @@ function interceptEvents(): void {
   });
   interceptMethod(Socket.prototype, "onevent", (socket, [{ id, data = [] }], { work }) => {
     const owner = getOwner(socket);
-    if (!owner.acceptInput()) return;
     if (id !== undefined && id !== null) data.push(createAcknowledgement(socket, id, data));
     const name = data[0] as string;
     if (socket._anyListeners) {
@@ -162,34 +155,25 @@ function interceptEvents(): void {
   });
 }
 
-/** Returns the callback that answers the client. Until its call, it blocks a move. */
+/** Returns the callback that answers the client. A rollout waits for its call. */
 function createAcknowledgement(socket: InternalSocket, id: number, event: unknown[]): Callback {
   const acknowledge = socket.ack(id);
-  const isReachable =
-    socket.fns.length > 0 ||
-    socket._anyListeners?.some((listener) => canReadArgument(listener, event.length)) ||
-    socket
-      .listeners(event[0] as string)
-      .some((it) => canReadArgument(it as Listener, event.length - 1));
-  if (!isReachable || !socket.connected) return acknowledge;
+  if (!socket.connected) return acknowledge;
+  // Any client can ask for an acknowledgement of an event that has none. That must refuse nothing.
+  const isDeclared =
+    socket._anyListeners?.some(({ length }) => length > event.length) ||
+    socket.listeners(event[0] as string).some(({ length }) => length >= event.length);
   const owner = getOwner(socket);
+  const description = "an acknowledgement that the client awaits";
   const endOperation = owner.work.startOperation(
     owner,
-    "an acknowledgement that the client awaits",
-    "callback",
+    description,
+    isDeclared ? "callback" : "optional",
   );
   return (...answer) => {
     endOperation();
     acknowledge(...answer);
   };
-}
-
-/** Any client can ask for an acknowledgement of an event that has none. That must block no move. */
-function canReadArgument(listener: Listener, index: number): boolean {
-  return (
-    listener.length > index ||
-    /^[^)]*(\.\.\.|=(?!>))|\barguments\b|\[native code]/.test(`${listener}`)
-  );
 }
 
 function interceptAcknowledgements(broadcastPrototype: InternalBroadcast): void {
@@ -214,11 +198,7 @@ function interceptAcknowledgements(broadcastPrototype: InternalBroadcast): void 
       // A callback with a timeout runs even if its client leaves, and has a parameter for an error.
       if (socket.flags.timeout !== undefined) {
         const owner = new Owner(work, getOwner(socket).connection);
-        return register.call(
-          socket,
-          id,
-          trackAcknowledgement(Object.assign(owner, { hasInput: true }), callback, callback),
-        );
+        return register.call(socket, id, trackAcknowledgement(owner, callback));
       }
       register.call(
         socket,
@@ -230,9 +210,7 @@ function interceptAcknowledgements(broadcastPrototype: InternalBroadcast): void 
   interceptMethod(broadcastPrototype, "emit", (broadcast, values, { work }, emit) => {
     if (typeof values.at(-1) === "function") {
       const callback = values.pop() as Callback;
-      values.push(
-        trackAcknowledgement(work.serviceOwner, callback, (error) => callback(error, [])),
-      );
+      values.push(trackAcknowledgement(work.serviceOwner, callback));
     }
     return emit.apply(broadcast, values);
   });

@@ -1,12 +1,12 @@
 /** The private members of Socket.IO 4.8 that the adapter uses. No other file assumes any. */
 
-import type { EventEmitter } from "node:events";
+import { EventEmitter } from "node:events";
 import type { IncomingMessage, Server, ServerResponse } from "node:http";
-import { createRequire } from "node:module";
+
+import * as socketIo from "socket.io";
 
 import type { RedisClient } from "../../redis.js";
-import type { Listener } from "../work/listeners.js";
-import type { Owned } from "../work/owner.js";
+import type { Listener, Owned } from "../work/owner.js";
 import type { Session } from "./session.js";
 
 export type Callback = (...values: unknown[]) => void;
@@ -131,9 +131,6 @@ export interface InternalSocket extends EventEmitter, Owned {
   acks: Map<number, Callback>;
   fns: Listener[];
   _anyListeners?: Listener[];
-  _anyOutgoingListeners?: Listener[];
-  offAny(listener: Listener): void;
-  offAnyOutgoing(listener: Listener): void;
   ack(id: number): Callback;
   onevent(packet: { id?: number; data?: unknown[] }): void;
   run(event: unknown[], done: Callback): void;
@@ -148,18 +145,17 @@ export interface InternalBroadcast {
   emit(...values: unknown[]): unknown;
 }
 
-const requireFromSocketIo = createRequire(createRequire(import.meta.url).resolve("socket.io"));
+// The classes that socket.io does not export come from an unused server, so a bundler needs no path.
+const probeServer = new socketIo.Server();
 
-export const Adapter: { prototype: InternalAdapter } =
-  requireFromSocketIo("socket.io-adapter").Adapter;
+export const Adapter: { prototype: InternalAdapter } = probeServer.adapter() as never;
 
 export const Client: {
   new (server: InternalServer, session: Session): InternalClient;
   prototype: InternalClient;
-} = requireFromSocketIo("./client.js").Client;
+} = findClientClass() as never;
 
-export const Namespace: { prototype: InternalNamespace } =
-  requireFromSocketIo("./namespace.js").Namespace;
+export const Namespace: { prototype: InternalNamespace } = socketIo.Namespace as never;
 
 export const Socket: {
   new (
@@ -169,13 +165,26 @@ export const Socket: {
     session: object,
   ): InternalSocket;
   prototype: InternalSocket;
-} = requireFromSocketIo("./socket.js").Socket;
+} = socketIo.Socket as never;
 
 /** The properties of a socket that are not the application's. */
 export const SOCKET_KEYS = new Set(
   `_events _eventsCount _maxListeners _anyListeners _anyOutgoingListeners nsp client recovered
   connected acks fns flags server adapter id pid handshake`.split(/\s+/),
 );
+
+/** A session of revision 3 joins the main namespace at once, which passes its client on. */
+function findClientClass() {
+  let client: InternalClient | undefined;
+  Reflect.set(probeServer.of("/"), "_add", (joiningClient: InternalClient) => {
+    client = joiningClient;
+  });
+  const session = Object.assign(new EventEmitter(), { protocol: 3 });
+  Reflect.get(probeServer, "onconnection").call(probeServer, session);
+  if (!client) throw new TypeError("this version of socket.io has no class Client");
+  clearTimeout(client.connectTimeout);
+  return client.constructor;
+}
 
 export function getQuery(request: IncomingMessage): Record<string, string | undefined> {
   return Reflect.get(request, "_query");

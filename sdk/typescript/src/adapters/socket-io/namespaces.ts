@@ -1,12 +1,8 @@
 /** Finds the namespace of a moved socket by name. */
 
-import { getFunctionKey } from "../work/function-key.js";
 import type { InternalNamespace, InternalParent, InternalServer } from "./internals.js";
 
-/**
- * A namespace's name, and the matcher of the dynamic namespace that created it, or -1. Release 0.2.0
- * sends the matcher's index, which says only that there is one.
- */
+/** A namespace's name, and the matcher of the dynamic namespace that created it, or -1. */
 export type NamespacePath = [name: string, matcher: string | number];
 
 export function getNamespacePath(namespace: InternalNamespace): NamespacePath {
@@ -15,7 +11,7 @@ export function getNamespacePath(namespace: InternalNamespace): NamespacePath {
 }
 
 /**
- * A matcher that the source had does not run again, because the credentials may have expired.
+ * The same pattern, or the only function, does not run again, because the credentials may have expired.
  * Otherwise the target's matchers decide, as for a new client. Returns undefined if all refuse.
  */
 export async function resolveNamespace(
@@ -33,8 +29,7 @@ export async function resolveNamespace(
 function listParents(io: InternalServer): [matcher: string, InternalParent][] {
   if (io.parentNsps.size === 0) return [];
   const patterns = new Map([...io.parentNamespacesFromRegExp].map(([it, parent]) => [parent, it]));
-  return [...io.parentNsps].map(([matcher, parent]) => [
-    `${patterns.get(parent) ?? getFunctionKey(matcher)}`,
-    parent,
-  ]);
+  const functionCount = io.parentNsps.size - patterns.size;
+  const functionName = `one of ${functionCount} functions`;
+  return Array.from(io.parentNsps.values(), (it) => [`${patterns.get(it) ?? functionName}`, it]);
 }

@@ -2,6 +2,7 @@
 
 import { runInNewScope } from "../../async-scope.js";
 import type { Context } from "../../context.js";
+import { MoveRefusedError } from "../../holds.js";
 import { TEST_KIT_VARIABLE } from "../../runtime.js";
 import type { HttpRequest, InstanceInfo, MoveInfo, StopReason } from "../../service.js";
 import { type AdapterOptions, AdapterService } from "../adapter-service.js";
@@ -10,11 +11,8 @@ import { FIRST_LOG_KEY } from "../part-keys.js";
 import type { SendWindow } from "../send-window.js";
 import { deserializeValue, serializeValue } from "../serialization.js";
 import { collectProperties } from "../value-graph.js";
-import { describeSetup, type SetupRecord } from "../work/listeners.js";
-import type { Owner } from "../work/owner.js";
-import { prepareRecovery, type Recovery } from "../work/recovery.js";
+import type { Recovery } from "../work/recovery.js";
 import { Engine } from "./engine.js";
-import { listFrameworkProperties } from "./framework-properties.js";
 import { observeServer } from "./interception.js";
 import {
   Adapter,
@@ -24,16 +22,14 @@ import {
   SOCKET_KEYS,
   Socket,
 } from "./internals.js";
-import { type HandlersRecord, NamespaceHandlers } from "./namespace-handlers.js";
 import { getNamespacePath, type NamespacePath, resolveNamespace } from "./namespaces.js";
 import { type LogRecord, RecoveryLogs } from "./recovery-log.js";
 import { isLegacyAdapter, RedisRelay } from "./redis-relay.js";
 import { Session, type SessionRecord } from "./session.js";
-import { getOwner } from "./socket-connection.js";
+import { getOwner, hasInputListener } from "./socket-connection.js";
 
 type SocketPart = Pick<InternalSocket, "id" | "pid" | "rooms" | "handshake"> & {
   path: NamespacePath;
-  setup?: SetupRecord;
 };
 
 interface SessionPart {
@@ -49,7 +45,13 @@ interface NamespaceSnapshot {
   properties: (object | undefined)[];
   /** In the same order. One has no `headers` if they are those of its request. */
   handshakes?: InternalSocket["handshake"][];
-  handlers?: HandlersRecord;
+  /** Whether each has a listener for its events. */
+  listenerFlags?: boolean[];
+  /** Whether each has a middleware of `socket.use`. */
+  middlewareFlags?: boolean[];
+  middlewareCount?: number;
+  /** Release 0.4.0 sends this instead, without the middlewares of the start. */
+  handlers?: { middlewareCount: number };
   socketIds: string[];
   /** The members of each room in the order of their joins, except for sockets' private rooms. */
   rooms: Map<string, Set<string>>;
@@ -73,16 +75,13 @@ interface RestoredSocket {
   privateRoom: Set<string>;
 }
 
-/** Release 0.2.0 sends only the namespaces. */
-export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSnapshot[]> {
+export class SocketIoService extends AdapterService<ServerSnapshot> {
   readonly redisRelay?: RedisRelay;
   #engine: Engine;
   #logs: RecoveryLogs;
-  #handlers: NamespaceHandlers;
   /** By id. */
   #restoredSockets = new Map<string, RestoredSocket>();
   #observedAdapters = new WeakSet<object>();
-  #endAdapterBlocker?: () => void;
 
   constructor(
     context: Context,
@@ -95,7 +94,6 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
       this.output,
       context.state.isInTestKit || TEST_KIT_VARIABLE in process.env,
     );
-    this.#handlers = new NamespaceHandlers(io);
     this.#logs = new RecoveryLogs(io);
     observeServer(io, this);
     this.redisRelay = RedisRelay.attachServer(context, io, this.work);
@@ -118,23 +116,13 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
   }
 
   handleConnection(socket: InternalSocket): void {
-    const owner = getOwner(socket);
-    // Each socket starts with a listener of "error".
-    owner.middlewareEvents = owner.connection.listenerSet
-      ?.listEvents()
-      .filter((it) => it !== "error");
     socket.conn.markDirty();
     this.#observeRooms(socket.nsp);
   }
 
   override handleActivate(instance: InstanceInfo): Promise<void> {
     this.redisRelay?.activateRelay();
-    return this.#handlers.observeActivation(() => super.handleActivate(instance));
-  }
-
-  override findMoveBlocker(): string | undefined {
-    this.#checkAdapters();
-    return super.findMoveBlocker();
+    return super.handleActivate(instance);
   }
 
   override handleAbort(): void {
@@ -153,10 +141,6 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
 
   protected getWindow(stream: number): SendWindow | undefined {
     return this.#engine.streamSessions.get(stream)?.window;
-  }
-
-  protected override listFrameworkProperties(): Map<string, unknown> {
-    return listFrameworkProperties(this.io);
   }
 
   protected override canRequestWait(request: HttpRequest): boolean {
@@ -196,7 +180,6 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
         rooms,
         handshake,
         path: getNamespacePath(nsp),
-        setup: describeSetup(getOwner(socket)),
       };
     });
     return serializeValue({ record: session.record, sockets } satisfies SessionPart);
@@ -236,23 +219,9 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     }
   }
 
-  protected listConnectionValues(key: number): [Owner, unknown][] {
-    const session = this.#engine.sessions.get(key);
-    session?.connection.snapshotProperties();
-    return Array.from(session?.client.sockets.values() ?? [], (socket) => [
-      getOwner(socket),
-      [socket.handshake, collectProperties(socket, SOCKET_KEYS)],
-    ]);
-  }
-
-  protected collectSocketProperties(socket: object): object | undefined {
-    return collectProperties(socket, SOCKET_KEYS);
-  }
-
-  protected listOwners(): Owner[] {
-    return [...this.io._nsps.values()].flatMap(({ sockets }) =>
-      Array.from(sockets.values(), getOwner),
-    );
+  protected listConnectionValues(key: number): unknown[] {
+    const sockets = this.#engine.sessions.get(key)?.client.sockets.values() ?? [];
+    return Array.from(sockets, (it) => [it.handshake, collectProperties(it, SOCKET_KEYS)]);
   }
 
   protected snapshotConnections(): ServerSnapshot {
@@ -272,7 +241,9 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
           ? { ...handshake, headers: undefined }
           : handshake,
       ),
-      handlers: this.#handlers.describeHandlers(namespace),
+      listenerFlags: Array.from(namespace.sockets.values(), hasInputListener),
+      middlewareFlags: Array.from(namespace.sockets.values(), (it) => it.fns.length > 0),
+      middlewareCount: new Set(namespace._fns).size,
       rooms: selectSharedRooms(namespace.adapter.rooms),
       socketIds: [...namespace.sockets.keys()],
       serverId: namespace.adapter.uid,
@@ -282,14 +253,9 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
   }
 
   protected async restoreConnections(
-    snapshot: ServerSnapshot | NamespaceSnapshot[],
+    { namespaces, requests = [], redisClientId }: ServerSnapshot,
     recovery: Recovery,
   ) {
-    const {
-      namespaces,
-      requests = [],
-      redisClientId,
-    } = Array.isArray(snapshot) ? ({ namespaces: snapshot } as ServerSnapshot) : snapshot;
     this.redisRelay?.restoreRelay(redisClientId);
     const sockets: InternalSocket[] = [];
     // The restored state already has what these listeners did to it on the source.
@@ -303,11 +269,14 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
         if (!restored) throw new Error(`the part of socket ${id} is missing`);
         return restored;
       });
+      const isNew = !this.io._nsps.has(record.path[0]);
       const namespace = await resolveNamespace(
         this.io,
         record.path,
         members[0]?.part.handshake.auth,
       );
+      // A namespace that a listener has created would otherwise admit clients without its checks.
+      if (namespace && isNew) recovery.addCheck(() => findMissingMiddleware(namespace, record));
       if (namespace) this.#restoreNamespace(namespace, record, members, recovery, sockets);
       else {
         const problem = `is in the namespace ${record.path[0]}, which the target lacks`;
@@ -361,26 +330,14 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
       namespace.sockets.set(part.id, Object.assign(socket, record.properties[index]));
       adapter.sids.set(part.id, part.rooms);
       if (part.rooms.has(part.id)) adapter.rooms.set(part.id, privateRoom);
-      recovery.addConnection(getOwner(socket));
+      recovery.addConnection(getOwner(socket), record.listenerFlags?.[index]);
+      // A namespace's middleware does not run again, so a check that it has added would be gone.
+      const cause = `the socket ${part.id} has a middleware of socket.use that the connection listener does not add again`;
+      if (record.middlewareFlags?.[index])
+        recovery.addCheck(() => (socket.fns.length > 0 ? undefined : cause));
       sockets.push(socket);
     });
-    recovery.addCheck(() => {
-      const cause = record.handlers && this.#handlers.verifyHandlers(namespace, record.handlers);
-      if (cause)
-        recovery.addSharedFailure(
-          members.map(({ session }) => session),
-          cause,
-        );
-    });
     for (const [name, members] of record.rooms) adapter.rooms.set(name, members);
-    // Nobody has joined, but an adapter for several servers subscribes to each room on this event.
-    if (
-      adapter.listenerCount("create-room") > 0 &&
-      isForSeveralServers(adapter) &&
-      !this.redisRelay
-    ) {
-      for (const name of adapter.rooms.keys()) adapter.emit("create-room", name);
-    }
     this.#observeRooms(namespace);
   }
 
@@ -398,20 +355,10 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
       (adapter) => isForSeveralServers(adapter) && !this.redisRelay?.hasAdapter(adapter),
     );
     const name = adapter ? adapter.constructor.name : this.redisRelay?.problem;
-    this.#endAdapterBlocker?.();
     if (!name) return;
-    const interruptSessions = () => {
-      for (const session of this.#engine.sessions.values()) session.interrupt();
-    };
     const advice =
       adapter && isLegacyAdapter(adapter) ? "; use @socket.io/redis-adapter 8.2 or later" : "";
-    const description = `the input from other servers (${name}${advice})`;
-    this.#endAdapterBlocker = this.work.startOperation(
-      this.work.serviceOwner,
-      description,
-      "permanent",
-      interruptSessions,
-    );
+    throw new MoveRefusedError(`the input from other servers (${name}${advice}) cannot move`);
   }
 
   #observeRooms({ adapter, sockets }: InternalNamespace): void {
@@ -434,17 +381,17 @@ function createSocket(
   client.sockets.set(part.id, socket);
   client.nsps.set(namespace.name, socket);
   clearTimeout(client.connectTimeout);
-  // The first call changes the shape of the socket, and V8 must see the final one too.
-  getOwner(socket);
-  prepareRecovery(getOwner(socket), part.setup, namespace);
   return socket;
 }
 
+function findMissingMiddleware(namespace: InternalNamespace, record: NamespaceSnapshot) {
+  const expectedCount = record.middlewareCount ?? record.handlers?.middlewareCount ?? 0;
+  if (new Set(namespace._fns).size >= expectedCount) return;
+  return `the namespace ${namespace.name} has a middleware that the target does not add again; add it in the option restore`;
+}
+
 function isForSeveralServers(adapter: InternalNamespace["adapter"]): boolean {
-  return (
-    isLegacyAdapter(adapter) ||
-    `${adapter.serverSideEmit}` !== `${Adapter.prototype.serverSideEmit}`
-  );
+  return isLegacyAdapter(adapter) || adapter.serverSideEmit !== Adapter.prototype.serverSideEmit;
 }
 
 function selectSharedRooms(rooms: Map<string, Set<string>>): Map<string, Set<string>> {

@@ -11,7 +11,6 @@ import type { HttpRequest } from "../../service.js";
 import { BACKLOG_LIMIT_BYTES } from "../adapter-service.js";
 import type { HttpConnection } from "../http-connection.js";
 import { SendWindow } from "../send-window.js";
-import { attributeOutput } from "../work/feed-sockets.js";
 import { type Connection, Owner } from "../work/owner.js";
 import type { Engine } from "./engine.js";
 import { Client, type InternalClient, type InternalSocket } from "./internals.js";
@@ -108,7 +107,6 @@ export class Session extends EventEmitter implements Connection {
   write(data: string | Uint8Array | ArrayBuffer): void {
     const { webSocket, isClosed } = this.record;
     if (isClosed) return;
-    attributeOutput();
     if (typeof data === "string") this.#sendPacket(Packet.Message, data);
     else if (webSocket) {
       this.engine.output.flushText().send(webSocket, data);
@@ -138,7 +136,7 @@ export class Session extends EventEmitter implements Connection {
     this.engine.removeSession(this);
   }
 
-  /** Closes the session for a forced move. The stock client reconnects. */
+  /** Closes the session after a loss of state. The stock client reconnects. */
   interrupt(): void {
     const { webSocket } = this.record;
     if (webSocket) this.markDirty().interrupt(webSocket);

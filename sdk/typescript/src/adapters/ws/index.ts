@@ -1,5 +1,7 @@
 /** Makes a server of the `ws` package movable. See docs/adapters.md. */
 
+import "../namespace-request.js";
+
 import type { IncomingMessage, Server } from "node:http";
 
 import type { WebSocket, WebSocketServer } from "ws";
@@ -18,7 +20,7 @@ export interface WebSocketOptions extends AdapterOptions {
   server?: Server;
 }
 
-/** Several servers are best passed by name. Otherwise a target routes each upgrade again. */
+/** Several servers are best passed by name, by which a new program finds each client's. */
 export type WebSocketServers =
   WebSocketServer | WebSocketServer[] | Record<string, WebSocketServer>;
 
@@ -27,9 +29,7 @@ export function serveWebSockets(
   servers: WebSocketServers,
   options: WebSocketOptions = {},
 ): Promise<void> {
-  return serve((context) =>
-    (createWebSocketService(context, servers, options) as WebSocketService).observeVariables(),
-  );
+  return serve((context) => createWebSocketService(context, servers, options));
 }
 
 /** Returns the service that `serveWebSockets` runs, for the test kit. */

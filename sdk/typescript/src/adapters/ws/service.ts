@@ -1,6 +1,5 @@
 /** Attaches `WebSocketServer` objects to the sidecar, and moves their sockets. */
 
-import { EventEmitter } from "node:events";
 import type { IncomingMessage, Server } from "node:http";
 
 import type { WebSocket, WebSocketServer } from "ws";
@@ -14,14 +13,9 @@ import { HttpConnection, type RequestRecord } from "../http-connection.js";
 import { emitRequest } from "../http-requests.js";
 import type { SendWindow } from "../send-window.js";
 import { collectProperties } from "../value-graph.js";
-import { describeSetup, type SetupRecord } from "../work/listeners.js";
 import { OWNER, type Owner } from "../work/owner.js";
-import { prepareRecovery, type Recovery } from "../work/recovery.js";
+import type { Recovery } from "../work/recovery.js";
 import { MovableWebSocket } from "./websocket.js";
-
-/** The source of a callback of `handleUpgrade` that only sets the socket's properties, and emits. */
-const EMITTING_CALLBACK =
-  /^(?:function ?\w*)? ?\(?(\w+)[\w, ]*\)?\s*(?:=>)?\s*\{?(?:\s*\1\.\w+ ?=[^;()\n]*;?)*\s*[\w.]+\.emit\([^()]*\)[;\s}]*$/;
 
 /** How long a move waits for the clients that have yet to answer a Close frame. */
 const CLOSE_ANSWER_TIMEOUT_MS = 500;
@@ -29,11 +23,8 @@ const CLOSE_ANSWER_TIMEOUT_MS = 500;
 interface SocketPart {
   /** Undefined if only a replay of the upgrade finds the socket's server and handlers. */
   serverName?: string;
-  /** Release 0.2.0 sends this instead. */
-  serverIndex?: number;
   request: HttpRequest;
   fields: Pick<MovableWebSocket, "_protocol" | "_readyState" | "_paused" | "_sentClose">;
-  setup?: SetupRecord;
 }
 
 /** The application's properties on the socket of each stream, and on its request. */
@@ -43,13 +34,15 @@ interface SocketProperties {
   requests?: (RequestRecord | undefined)[];
   /** By stream, each `binaryType` other than the default. */
   binaryTypes?: Map<number, string>;
+  /** Whether each has a listener of "message". */
+  listenerFlags?: boolean[];
 }
 
 interface Entry {
   socket: MovableWebSocket;
   /** Undefined on a target until the replay. */
   server?: WebSocketServer;
-  /** Whether the callback of `handleUpgrade` did more than emit "connection". */
+  /** Whether the application's own "upgrade" listener has accepted it. */
   needsReplay: boolean;
 }
 
@@ -58,8 +51,6 @@ export class WebSocketService extends AdapterService<SocketProperties> {
   #frameworkKeys = new Set(Object.keys(this.#createSocket({})));
   /** The socket that the running `completeUpgrade` constructs. */
   #upgradedSocket?: MovableWebSocket;
-  /** The socket of the latest "connection" event, unless a target could not repeat its arguments. */
-  #emittedSocket?: unknown;
   #isPaused = false;
 
   constructor(
@@ -111,9 +102,9 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     return sockets.length > 0;
   }
 
-  override handleFreeze(move: MoveInfo): void {
+  override handleFreeze(): void {
     this.#isPaused = true;
-    super.handleFreeze(move);
+    super.handleFreeze();
   }
 
   override handleAbort(): void {
@@ -138,7 +129,6 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       serverName: needsReplay || !server ? undefined : this.serverNames.get(server),
       request: _connection.request,
       fields: { _protocol, _readyState, _paused, _sentClose },
-      setup: describeSetup(socket[OWNER]),
     } satisfies SocketPart);
   }
 
@@ -148,7 +138,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     this.#entries.delete(stream);
     if (!bytes) return;
     const part: SocketPart = JSON.parse(bytes.toString());
-    const name = part.serverIndex === undefined ? part.serverName : "";
+    const name = part.serverName;
     const [server] = [...this.serverNames].find((it) => name !== undefined && it[1] === name) ?? [];
     const socket = this.#createSocket(server?.options ?? {});
     const connection = new HttpConnection(this.output, this.work, stream, part.request);
@@ -156,24 +146,12 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     socket.setSocket(connection.detachStream());
     Object.assign(socket, part.fields, { recovered: true });
     Object.assign(connection.message, { recovered: true });
-    // `completeUpgrade` has given the source's socket such a listener.
-    if (server?.clients) socket[OWNER].callFunction(() => socket.on("close", ignoreClose));
-    prepareRecovery(socket[OWNER], part.setup, server);
     this.#entries.set(stream, { socket, server, needsReplay: !server });
   }
 
-  protected listConnectionValues(stream: number): [Owner, unknown][] {
+  protected listConnectionValues(stream: number): unknown[] {
     const socket = this.#entries.get(stream)?.socket;
-    socket?._connection.snapshotProperties();
-    return socket ? [[socket[OWNER], collectProperties(socket, this.#frameworkKeys)]] : [];
-  }
-
-  protected collectSocketProperties(socket: object): object | undefined {
-    return collectProperties(socket, this.#frameworkKeys);
-  }
-
-  protected listOwners(): Owner[] {
-    return Array.from(this.#entries.values(), ({ socket }) => socket[OWNER]);
+    return socket ? [collectProperties(socket, this.#frameworkKeys)] : [];
   }
 
   protected snapshotConnections(): SocketProperties {
@@ -182,6 +160,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       streams: [...this.#entries.keys()],
       properties: sockets.map((socket) => collectProperties(socket, this.#frameworkKeys)),
       requests: sockets.map((socket) => socket._connection.snapshotProperties()),
+      listenerFlags: sockets.map((socket) => socket.listenerCount("message") > 0),
       binaryTypes: new Map(
         sockets
           .filter(({ binaryType }) => binaryType !== "nodebuffer")
@@ -191,7 +170,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
   }
 
   protected restoreConnections(
-    { streams, properties, requests, binaryTypes }: SocketProperties,
+    { streams, properties, requests, binaryTypes, listenerFlags }: SocketProperties,
     recovery: Recovery,
   ) {
     // Parts arrive in any order, and `clients` must keep that of the source.
@@ -206,7 +185,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       socket.binaryType = binaryTypes?.get(stream) ?? socket.binaryType;
       if (requests?.[index] && socket._connection.restoreProperties(requests[index]))
         entry.needsReplay = true;
-      recovery.addConnection(socket[OWNER]);
+      recovery.addConnection(socket[OWNER], listenerFlags?.[index]);
       (server ?? this.#getOnlyServer())?.clients?.add(socket as unknown as WebSocket);
     });
     return () => {
@@ -222,8 +201,6 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       this.work.emitEvent(server, "connection", [socket, connection.message], owner, "setup");
       return;
     }
-    // The replay adds the original listener. The socket's own `off` would record a change.
-    EventEmitter.prototype.off.call(socket, "close", ignoreClose);
     const endOperation = this.work.startOperation(owner, "the replay of the upgrade", "setup");
     connection.startReplay((problem) => {
       endOperation();
@@ -251,7 +228,8 @@ export class WebSocketService extends AdapterService<SocketProperties> {
   }
 
   #attachServer(server: WebSocketServer): void {
-    if (server.options.WebSocket?.name !== "WebSocket") {
+    // A bundler changes the name of the default class, so this looks for a subclass of it.
+    if (Object.getPrototypeOf(server.options.WebSocket).prototype?.ping) {
       throw new TypeError("the option WebSocket of WebSocketServer is not supported");
     }
     const service = this;
@@ -264,7 +242,6 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       const owner: Owner | undefined = name === "connection" ? values[0]?.[OWNER] : undefined;
       if (!owner) return emit(name, ...values);
       this.work.emitEvent(server, "connection", values, owner, "setup");
-      this.#emittedSocket = values.length <= 2 ? values[0] : undefined;
       return true;
     };
     const completeUpgrade = Reflect.get(server, "completeUpgrade").bind(server);
@@ -281,7 +258,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       socket._options = server.options;
       this.#upgradedSocket = socket;
       const acceptSocket = (_: unknown, request: IncomingMessage) => {
-        const entry = { socket, server, needsReplay: true };
+        const entry = { socket, server, needsReplay: server.options.noServer === true };
         this.#entries.set(connection.stream, entry);
         this.context.markDirty(connection.stream);
         connection.reapplyProperties();
@@ -293,15 +270,9 @@ export class WebSocketService extends AdapterService<SocketProperties> {
           connection.owner,
           "setup",
         );
-        entry.needsReplay =
-          this.#emittedSocket !== socket ||
-          (server.options.noServer === true && !EMITTING_CALLBACK.test(`${callback}`));
-        this.#emittedSocket = undefined;
         connection.finishReplay();
       };
-      connection.owner.callFunction(completeUpgrade, server, [...values, acceptSocket]);
+      completeUpgrade(...values, acceptSocket);
     });
   }
 }
-
-function ignoreClose(): void {}

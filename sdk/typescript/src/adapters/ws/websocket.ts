@@ -1,7 +1,6 @@
 /** A `WebSocket` of the `ws` package whose frames the sidecar reads and writes. */
 
-import { EventEmitter, on } from "node:events";
-import { createRequire } from "node:module";
+import { EventEmitter } from "node:events";
 
 import { WebSocket } from "ws";
 
@@ -11,14 +10,7 @@ import { checkCloseCode, normalizePayload } from "../../values.js";
 import type { HttpConnection } from "../http-connection.js";
 import type { Output } from "../output.js";
 import { SendWindow } from "../send-window.js";
-import { attributeOutput } from "../work/feed-sockets.js";
-import {
-  type Listener,
-  type ListenerSet,
-  listStringEvents,
-  observeListeners,
-} from "../work/listeners.js";
-import { type Connection, getCurrentOwner, OWNER, type Owner } from "../work/owner.js";
+import { type Connection, type Listener, OWNER, type Owner } from "../work/owner.js";
 
 type Callback = (error?: Error) => void;
 type SocketOptions = { maxPayload?: number; autoPong?: boolean; closeTimeout?: number };
@@ -32,10 +24,7 @@ const DEFAULT_CLOSE_TIMEOUT_MS = 30_000;
 /** The servers of these protocols keep each connection's subscriptions in closures. */
 const UNMOVABLE_PROTOCOLS = ["graphql-transport-ws", "graphql-ws"];
 
-const requireFromWs = createRequire(createRequire(import.meta.url).resolve("ws"));
-const { kForOnEventAttribute, kListener } = requireFromWs("./lib/constants.js");
-const ITERATOR_LISTENER = getIteratorListener();
-const ITERATOR_LISTENER_TEXT = `${ITERATOR_LISTENER}`;
+const [kForOnEventAttribute, kListener] = findWrapperSymbols();
 
 /** The fields behind the getters of `WebSocket`, which its type declarations omit. */
 const BaseWebSocket = WebSocket as unknown as new (
@@ -102,7 +91,6 @@ export class MovableWebSocket extends BaseWebSocket {
   send(data: unknown, options?: SendOptions | Callback, done?: Callback): void {
     const callback = typeof options === "function" ? options : done;
     if (!this.#checkOpen(callback)) return;
-    attributeOutput();
     this.#sendInOrder(data, (it) => this.#sendMessage(it, options, callback));
   }
 
@@ -210,9 +198,8 @@ export class MovableWebSocket extends BaseWebSocket {
     if (this._readyState === WebSocket.CLOSED || this._paused) return;
     this._markDirty().pauseReading(this._connection.stream);
     this._paused = true;
-    const owner = this[OWNER];
-    if (owner.hasIterator)
-      this.#endPause = owner.work.startOperation(owner, "a stream's unread input");
+    // What resumes it, such as a stream with buffered input, does not reach a new program.
+    this.#endPause = this[OWNER].work.startOperation(this[OWNER], "a pause", "callback");
   }
 
   resume(): void {
@@ -241,21 +228,8 @@ export class MovableWebSocket extends BaseWebSocket {
     if (wrapper) Reflect.set(wrapper, kListener, handler);
   }
 
-  override on(event: string | symbol, listener: (...values: unknown[]) => void): this {
-    if (event === "message" && isIteratorListener(listener)) this[OWNER].hasIterator = true;
-    return super.on(event, listener);
-  }
-
-  override removeListener(event: string | symbol, listener: (...values: unknown[]) => void): this {
-    if (event === "message" && isIteratorListener(listener)) {
-      this[OWNER].hasIterator = false;
-      this[OWNER].endLoopIteration?.();
-    }
-    return super.removeListener(event, listener);
-  }
-
   _handleMessage(message: string | Buffer): void {
-    if (this.#hasOverflowed || !this[OWNER].acceptInput()) return;
+    if (this.#hasOverflowed) return;
     const data = Buffer.from(message);
     // The sidecar's limit is the highest of all servers.
     if (data.length > (this._options.maxPayload || Infinity)) {
@@ -324,7 +298,6 @@ export class MovableWebSocket extends BaseWebSocket {
     if (!callback) return;
     const owner = this[OWNER];
     const { work } = owner;
-    const caller = getCurrentOwner() ?? work.backgroundOwner;
     if (this._window.bufferedBytes === 0) {
       process.nextTick(callback, null);
       return;
@@ -332,7 +305,7 @@ export class MovableWebSocket extends BaseWebSocket {
     const endOperation = work.startOperation(owner, "a send that waits for its client", "client");
     this._window.waitForSpace((error) => {
       endOperation();
-      work.callListener(callback, undefined, "send", [error ?? null], caller);
+      work.callListener(callback, undefined, "send", [error ?? null], owner);
     });
   }
 
@@ -354,21 +327,12 @@ export class MovableWebSocket extends BaseWebSocket {
 
   #emitEvent(name: string, ...values: unknown[]): void {
     const owner = this[OWNER];
-    owner.hasInput = true;
     owner.work.emitEvent(this, name, values, owner);
   }
 }
 
-observeListeners(MovableWebSocket.prototype);
-
-class WebSocketConnection implements Connection, ListenerSet {
-  readonly listenerSet = this;
-
-  constructor(readonly socket: MovableWebSocket) {}
-
-  get key(): number {
-    return this.socket._connection.stream;
-  }
+class WebSocketConnection implements Connection {
+  constructor(private readonly socket: MovableWebSocket) {}
 
   get description(): string {
     return `the WebSocket of ${this.socket._connection.request.client_address}`;
@@ -378,54 +342,26 @@ class WebSocketConnection implements Connection, ListenerSet {
     this.socket._reset();
   }
 
-  /** The close listeners run here, where the closures of the unfinished work are. */
   interrupt(): void {
-    this.socket._markDirty().interrupt(this.key);
+    this.socket._markDirty().interrupt(this.socket._connection.stream);
     runInNewScope(() => this.socket._handleClose({ name: "finished", code: 1012, reason: "" }));
   }
 
-  markDirty(): void {
-    this.socket._markDirty();
-  }
-
-  collectRequestValues(): (object | undefined)[] {
-    return this.socket._connection.collectRequestValues();
-  }
-
-  listEvents(): string[] {
-    return listStringEvents(this.socket);
-  }
-
-  getListeners(event: string): Listener[] {
-    return this.socket.rawListeners(event) as Listener[];
-  }
-
-  countListeners(event: string): number {
-    return this.socket.listenerCount(event);
-  }
-
-  removeListener(event: string, listener: Listener): void {
-    this.socket.removeListener(event, listener as () => void);
-  }
-
-  unwrapListener(listener: Listener): unknown {
-    const handler = Reflect.get(listener, kListener);
-    return handler?.handleEvent ?? handler;
+  hasInputListener(): boolean {
+    return this.socket.listenerCount("message") > 0;
   }
 }
 
-function getIteratorListener(): Listener {
+/** Returns the keys that `addEventListener` sets on its wrapper. `ws` does not export them. */
+function findWrapperSymbols(): symbol[] {
   const emitter = new EventEmitter();
-  on(emitter, "message");
-  return emitter.listeners("message")[0] as Listener;
-}
-
-/** Recognizes the listeners of `events.on` and of `createWebSocketStream`. */
-function isIteratorListener(listener: Listener): boolean {
-  if (typeof listener !== "function") return false;
-  const { name } = listener;
-  if (name === "message") return `${listener}`.includes("duplex.push");
-  return name === ITERATOR_LISTENER.name && `${listener}` === ITERATOR_LISTENER_TEXT;
+  Reflect.apply(WebSocket.prototype.addEventListener, emitter, ["open", () => {}]);
+  const symbols = Object.getOwnPropertySymbols(emitter.listeners("open")[0]);
+  return ["kIsForOnEventAttribute", "kListener"].map((name) => {
+    const symbol = symbols.find(({ description }) => description === name);
+    if (!symbol) throw new TypeError(`this version of ws has no symbol ${name}`);
+    return symbol;
+  });
 }
 
 function convertData(data: unknown): string | Uint8Array {

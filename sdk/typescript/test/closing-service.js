@@ -1,6 +1,5 @@
-// A ws or Socket.IO server whose clients can block a move, or finish the service.
+// A ws or Socket.IO server whose clients can close their connection, or finish the service.
 
-import { spawn } from "node:child_process";
 import { createServer } from "node:http";
 
 import { Server } from "socket.io";
@@ -18,23 +17,8 @@ const options = {
   },
 };
 
-let inactiveTickCount = 0;
-(function runTick() {
-  setTimeout(() => {
-    if (!context) inactiveTickCount++;
-    runTick();
-  }, 1);
-})();
-
-let lostCount = 0;
-
 function handleCommand(command, send) {
-  if (command === "module") lostCount = lostCount + 1;
-  if (command === "feed") spawn("cat").stdout.on("data", send);
-  if (command === "ticks") return send(`${inactiveTickCount} ticks before the activation`);
   if (command === "tick") return process.nextTick(send, "tock");
-  if (command === "block") return new Promise(() => send("blocking"));
-  if (command === "store") state.url = new URL("ws://unmovable");
   send(`count ${++state.count}`);
   if (command !== "finish") return;
   send("last");
@@ -43,7 +27,6 @@ function handleCommand(command, send) {
 
 if (process.argv[2] === "ws") {
   const sockets = new WebSocketServer({ server }).on("connection", (socket) => {
-    const lines = [];
     socket.on("close", (code) => state.closeCodes.push(code));
     socket.on("message", (data) => {
       if (`${data}` === "close") return socket.close(4000, "closing");
@@ -52,7 +35,6 @@ if (process.argv[2] === "ws") {
           [...sockets.clients].filter((it) => it.readyState === it.CLOSING).length,
         );
       if (`${data}` === "codes") return socket.send(`${state.closeCodes}`);
-      if (`${data}` === "closure") lines.push(`${data}`);
       return handleCommand(`${data}`, (text) => socket.send(text));
     });
   });
