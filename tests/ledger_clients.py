@@ -76,8 +76,10 @@ class LineChannel:
         self._writer = writer
         self._input = b""
 
-    def get_local_port(self) -> int:
-        return int(self._writer.get_extra_info("sockname")[1])
+    def get_ports(self) -> tuple[int, int]:
+        """Return the local port and the remote one."""
+        get_info = self._writer.get_extra_info
+        return get_info("sockname")[1], get_info("peername")[1]
 
     def write(self, data: bytes) -> None:
         self._writer.write(data)
@@ -160,8 +162,8 @@ class WebSocketChannel:
 
     connection: websockets.asyncio.client.ClientConnection
 
-    def get_local_port(self) -> int:
-        return int(self.connection.local_address[1])
+    def get_ports(self) -> tuple[int, int]:
+        return self.connection.local_address[1], self.connection.remote_address[1]
 
     async def send_request(self, request: bytes) -> None:
         await self.connection.send(request, text=len(request) % 2 == 0)

@@ -1,9 +1,5 @@
 //! Selects a service's preferred gateways. Control nodes and gateways all get the same result.
 
-#[path = "evacuation.rs"]
-mod evacuation;
-
-pub use evacuation::*;
 use std::ops::Deref;
 
 use rustc_hash::FxHashMap;

@@ -106,6 +106,8 @@ pub const GATEWAY: &str = "/v1/gateways/{name}";
 pub const GATEWAY_DRAIN: &str = "/v1/gateways/{name}/drain";
 /// PUT `PacedDrain`: `Committed`. Either request on [`GATEWAY_DRAIN`] stops the closes.
 pub const GATEWAY_PACED_DRAIN: &str = "/v1/gateways/{name}/paced-drain";
+/// POST `GatewayEvacuationRequest`, or GET: `GatewayEvacuation`.
+pub const GATEWAY_EVACUATION: &str = "/v1/gateways/{name}/evacuation";
 
 /// GET: `Vec<Member>`. POST `AddMemberRequest`: `Vec<Member>`.
 pub const MEMBERS: &str = "/v1/members";

@@ -21,7 +21,6 @@ pub fn run_gateway(arguments: GatewayArguments, is_upgrade: bool) -> Result<()> 
 pub fn run_network_helper(arguments: GatewayArguments) -> Result<()> {
     run_with_queued_logging(arguments.log_format, |_| {
         let config: Config = load_config(&arguments.config)?;
-        config.validate()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(crate::evacuation::run_helper(&config))
     })

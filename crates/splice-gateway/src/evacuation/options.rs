@@ -25,9 +25,14 @@ pub struct EvacuationOptions {
 }
 
 impl EvacuationOptions {
-    pub(crate) fn validate(&self, config: &Config) -> Result<()> {
+    pub(super) fn check_lists(&self) -> Result<()> {
         ensure!(!self.public_networks.is_empty(), "evacuation.public_networks is empty");
         ensure!(!self.address_hook.is_empty(), "evacuation.address_hook is empty");
+        Ok(())
+    }
+
+    pub(crate) fn validate(&self, config: &Config) -> Result<()> {
+        self.check_lists()?;
         ensure!(
             config.bind_wildcard,
             "[evacuation] needs bind_wildcard = true, because the gateway's addresses change"

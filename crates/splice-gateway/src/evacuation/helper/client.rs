@@ -73,8 +73,9 @@ impl HelperClient {
         steering: &Arc<Steering>,
         flows: &[Flow],
         records: Vec<SocketRecord>,
+        keepalive_interval: Duration,
     ) -> Result<Vec<OwnedFd>> {
-        let (record_count, call) = (records.len(), BatchCall::Import(records));
+        let (record_count, call) = (records.len(), BatchCall::Import(records, keepalive_interval));
         let (_, sockets) = self.send_batch_call(steering, (&Arc::default(), flows), call).await?;
         ensure!(
             sockets.len() == record_count,

@@ -6,7 +6,7 @@
 mod client;
 mod server;
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
 pub(super) use client::HelperClient;
 use serde::{Deserialize, Serialize};
@@ -49,8 +49,8 @@ enum Call {
 enum BatchCall {
     /// Fences the flows, and answers with a record of each socket.
     Export,
-    /// Fences the flows, and answers with a socket for each record.
-    Import(Vec<SocketRecord>),
+    /// Fences the flows, and answers with a socket for each record, with this keepalive interval.
+    Import(Vec<SocketRecord>, Duration),
     /// Unfences the flows, and ends repair mode. Each socket with `true` probes its client's window.
     Resume(Vec<bool>),
     /// Disconnects the sockets silently, and unfences the flows.

@@ -35,7 +35,6 @@ const MAX_THREAD_COUNT: usize = 8;
 
 struct Helper<'a> {
     options: &'a EvacuationOptions,
-    keepalive_interval: Duration,
     session: Option<Session>,
 }
 
@@ -48,12 +47,13 @@ struct Session {
 }
 
 /// Serves the calls of the gateway of `config` in the order of their arrival, until it is killed.
+/// It uses only `data_directory` and `evacuation`, so it can have a file that the gateway cannot write.
 pub(crate) async fn run_helper(config: &Config) -> Result<()> {
     let options =
         config.evacuation.as_ref().context("the configuration has no [evacuation] table")?;
     splice_node::raise_descriptor_limit();
-    let keepalive_interval = Duration::from_millis(config.timeouts.keepalive_ms);
-    let mut helper = Helper { options, keepalive_interval, session: None };
+    options.check_lists()?;
+    let mut helper = Helper { options, session: None };
     helper.check_capabilities()?;
     let (listener, _lock) = bind_listener(&config.data_directory)?;
     tracing::info!(options.interface, "the network helper is ready");
@@ -182,7 +182,7 @@ impl Helper<'_> {
         let (tap, keys) = descriptors.next().zip(descriptors.next()).context("no descriptors")?;
         let (tap, sockets) = (File::from(tap), Vec::from_iter(descriptors.map(Socket::from)));
         let imported_records =
-            if let BatchCall::Import(records) = &call { &records[..] } else { &[] };
+            if let BatchCall::Import(records, _) = &call { &records[..] } else { &[] };
         for flow in imported_records.iter().filter_map(SocketRecord::get_flow).chain(flows.to_vec())
         {
             let ip = flow.public_address.ip();
@@ -196,10 +196,10 @@ impl Helper<'_> {
                 set_fenced(true)?;
                 return Ok((map_in_parallel(&sockets, tcp::export_socket)?, Vec::new()));
             }
-            BatchCall::Import(records) => {
+            BatchCall::Import(records, keepalive_interval) => {
                 set_fenced(true)?;
                 let import_socket = |record: &SocketRecord| {
-                    let socket = tcp::import_socket(record, self.keepalive_interval, &tap)?;
+                    let socket = tcp::import_socket(record, keepalive_interval, &tap)?;
                     tcp::wait_for_import(&socket, record).map(|()| socket.into())
                 };
                 return Ok((Vec::new(), map_in_parallel(&records, import_socket)?));

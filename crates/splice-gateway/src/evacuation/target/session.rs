@@ -1,6 +1,6 @@
 //! One evacuation at its target: the staged batch, and the addresses that are on their way.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use socket2::SockRef;
@@ -150,7 +150,11 @@ impl Session {
             ensure!(self.ips.contains(&ip), "a connection uses {ip}, which does not move");
         }
         helper.ping_helper().await?;
-        match helper.import_sockets(&self.steering, &flows, socket_records.clone()).await {
+        let keepalive_interval = Duration::from_millis(data_path.config.timeouts.keepalive_ms);
+        match helper
+            .import_sockets(&self.steering, &flows, socket_records.clone(), keepalive_interval)
+            .await
+        {
             Ok(sockets) => Ok(StagedBatch {
                 batch: Batch { entries, sockets: sockets.into() },
                 flows,
