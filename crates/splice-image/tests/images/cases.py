@@ -434,6 +434,19 @@ def case_udp_sockets() -> Case:
     assert [receiver.recvfrom(9000, socket.MSG_DONTWAIT) for _ in expected] == expected
 
 
+def case_empty_udp_datagrams() -> Case:
+    receiver, sender = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
+    receiver.bind(("127.0.0.1", 7003))
+    payloads = [b"", b"middle", b"", b""]
+    for payload in payloads:
+        sender.sendto(payload, ("127.0.0.1", 7003))
+    # A peek with an offset skips an empty datagram that any earlier peek has returned.
+    assert receiver.recv(9, socket.MSG_PEEK) == b""
+    yield
+    assert [receiver.recv(9, socket.MSG_DONTWAIT) for _ in payloads] == payloads
+    expect_errno(errno.EAGAIN, lambda: receiver.recv(9, socket.MSG_DONTWAIT))
+
+
 def case_unix_sockets() -> Case:
     kinds = socket.SOCK_STREAM, socket.SOCK_DGRAM, socket.SOCK_SEQPACKET
     pairs = [socket.socketpair(type=kind) for kind in kinds]

@@ -253,7 +253,9 @@ impl Scanner<'_> {
                     &self.program.options,
                 )?)
             }
-            Kind::Socket => Object::Udp(udp::scan_socket(file)?),
+            Kind::Socket => {
+                Object::Udp(udp::scan_socket(file, &self.program.options.create_socket)?)
+            }
         })
     }
 }

@@ -39,7 +39,7 @@ pub struct Datagram {
     pub payload: Vec<u8>,
 }
 
-pub fn scan_socket(socket: &OwnedFd) -> Result<UdpSocket> {
+pub fn scan_socket(socket: &OwnedFd, create_socket: &SocketFactory) -> Result<UdpSocket> {
     let (local, remote) = read_addresses(socket)?;
     let events = poll_descriptor(socket, PollFlags::IN | PollFlags::RDHUP);
     if events.intersects(PollFlags::ERR | PollFlags::RDHUP) {
@@ -47,7 +47,7 @@ pub fn scan_socket(socket: &OwnedFd) -> Result<UdpSocket> {
             "a UDP socket that is shut down, or has an error that it has not read".into()
         ));
     }
-    let mut datagrams = Vec::new();
+    let mut scanned = UdpSocket { local, remote, datagrams: Vec::new() };
     if events.contains(PollFlags::IN) {
         let names = [(SOL_IP, libc::IP_RECVORIGDSTADDR), (SOL_IPV6, libc::IPV6_RECVORIGDSTADDR)];
         let saved = names.map(|(level, name)| get_option::<i32>(socket, level, name).ok());
@@ -57,26 +57,33 @@ pub fn scan_socket(socket: &OwnedFd) -> Result<UdpSocket> {
             })
         };
         set_all(saved.map(|value| value.and(Some(1))))?;
-        let result = peek_datagrams(socket);
+        let result = scanned.read_queue(socket, create_socket);
         set_all(saved)?;
-        datagrams = result?;
+        result?;
     }
-    Ok(UdpSocket { local, remote, datagrams })
+    Ok(scanned)
 }
 
 /// Also works for a Unix socket that keeps message boundaries.
 pub fn peek_datagrams(socket: &OwnedFd) -> Result<Vec<Datagram>> {
     set_option(socket, SOL_SOCKET, libc::SO_PEEK_OFF, &0)?;
-    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
-    let result =
-        std::iter::from_fn(|| peek_next_datagram(socket, &mut buffer).transpose()).collect();
+    let result = receive_datagrams(socket, MsgFlags::MSG_PEEK).collect();
     set_option(socket, SOL_SOCKET, libc::SO_PEEK_OFF, &-1)?;
     result
 }
 
-fn peek_next_datagram(socket: &OwnedFd, buffer: &mut [u8]) -> Result<Option<Datagram>> {
+fn receive_datagrams(socket: &OwnedFd, flags: MsgFlags) -> impl Iterator<Item = Result<Datagram>> {
+    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    std::iter::from_fn(move || receive_datagram(socket, &mut buffer, flags).transpose())
+}
+
+fn receive_datagram(
+    socket: &OwnedFd,
+    buffer: &mut [u8],
+    flags: MsgFlags,
+) -> Result<Option<Datagram>> {
     let (mut control, mut buffers) = (vec![0; 512], [IoSliceMut::new(buffer)]);
-    let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
+    let flags = flags | MsgFlags::MSG_DONTWAIT;
     let message = match recvmsg::<SockaddrStorage>(
         socket.as_raw_fd(),
         &mut buffers,
@@ -84,7 +91,7 @@ fn peek_next_datagram(socket: &OwnedFd, buffer: &mut [u8]) -> Result<Option<Data
         flags,
     ) {
         Err(Errno::EAGAIN) => return Ok(None),
-        result => result.context("peek at a datagram")?,
+        result => result.context("read a datagram")?,
     };
     // A sequenced-packet socket returns empty messages without end after its shutdown.
     if message.bytes == 0 && poll_descriptor(socket, PollFlags::RDHUP).contains(PollFlags::RDHUP) {
@@ -120,6 +127,19 @@ fn peek_next_datagram(socket: &OwnedFd, buffer: &mut [u8]) -> Result<Option<Data
 }
 
 impl UdpSocket {
+    /// A peek with an offset skips an empty datagram that an earlier peek has returned, so the next
+    /// scan would miss it. A queue that has one is therefore read, and filled with fresh copies.
+    fn read_queue(&mut self, socket: &OwnedFd, create_socket: &SocketFactory) -> Result<()> {
+        // The program's own peeks can have hidden only the first.
+        let first = receive_datagrams(socket, MsgFlags::MSG_PEEK).next().transpose()?;
+        self.datagrams = peek_datagrams(socket)?;
+        if first.iter().chain(&self.datagrams).all(|datagram| !datagram.payload.is_empty()) {
+            return Ok(());
+        }
+        self.datagrams = receive_datagrams(socket, MsgFlags::empty()).collect::<Result<_>>()?;
+        self.refill_queue(create_socket)
+    }
+
     pub fn create(
         &self,
         create_socket: &SocketFactory,
