@@ -455,6 +455,22 @@ BUGS = [
         "P2",
     ),
     Bug(
+        "give a former player to the port's next owner",
+        "splice-gateway-core/src/udp/admission.rs",
+        "if ended_flow.is_some_and(",
+        "if !IS_ENABLED && ended_flow.is_some_and(",
+        "P1",
+        ("--udp",),
+    ),
+    Bug(
+        "drop a flow's queued datagrams in an upgrade",
+        "splice-gateway-core/src/udp/transfer.rs",
+        "for data in &state.queued_datagrams {",
+        "for data in state.queued_datagrams.iter().filter(|_| !IS_ENABLED) {",
+        "P2",
+        ("--udp",),
+    ),
+    Bug(
         "let one source fill a gateway",
         "splice-gateway-core/src/admission.rs",
         "if is_under_pressure && held_count",

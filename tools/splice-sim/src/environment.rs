@@ -56,11 +56,15 @@ pub struct Options {
     /// Also pass tunnels and their TCP clients from one gateway to another.
     #[arg(long = "evacuations")]
     pub has_evacuations: bool,
+    /// Also run players on plain UDP, beside forged sources, and pass one port between the services.
+    #[arg(long = "udp", conflicts_with_all = ["has_route_changes", "has_evacuations"])]
+    pub has_udp: bool,
 }
 
 pub struct Environment {
     pub options: Options,
     pub routes: RouteChecker,
+    pub players: Vec<crate::flows::Player>,
     pub random: Xoshiro256PlusPlus,
     pub now_ms: u64,
     pub control: Control,
@@ -99,6 +103,7 @@ impl Environment {
             origin: Instant::now(),
             options,
             routes: RouteChecker::default(),
+            players: Vec::new(),
             random,
         }
     }

@@ -8,6 +8,7 @@ mod control;
 mod environment;
 mod failover;
 mod fault;
+mod flows;
 mod gateway;
 mod history;
 mod instance;
@@ -240,6 +241,18 @@ mod tests {
         for name in ["reshuffles", "rollouts", "rollbacks", "releases", "takeovers"] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }
+    }
+
+    #[test]
+    fn udp_flows_lose_no_datagram_and_never_change_their_owner() {
+        let options = Options { has_udp: true, ..Options::default() };
+        let coverage = run_seeds(0..150, options).expect("seed failed");
+        for name in ["UDP replies", "imported flows", "datagrams of former players", "releases"] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+        let coverage =
+            run_seeds(0..30, Options { has_replicas: true, ..options }).expect("seed failed");
+        assert!(coverage.get("failovers") > Some(&20), "too few failovers: {coverage:?}");
     }
 
     #[test]

@@ -61,6 +61,9 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         if options.has_evacuations && world.environment.draw_bool(0.015) {
             world.inject_evacuation_fault();
         }
+        if options.has_udp && world.environment.draw_bool(0.02) {
+            world.pass_shared_port();
+        }
         if options.has_operations && world.environment.draw_bool(0.05) {
             world.request_operation();
         }
@@ -103,7 +106,9 @@ pub fn build_service_spec(index: usize, options: Options) -> ServiceSpec {
             format!("ws://{HTTP_ADDRESS}/service{index}"),
         ]
         .map(|url| url.parse().expect("valid URL"))
-        .into(),
+        .into_iter()
+        .chain(options.has_udp.then(|| crate::flows::create_own_url(index)))
+        .collect(),
         command: vec!["simulated".into()],
         replicas: options.has_replicas.into(),
         ..ServiceSpec::default()

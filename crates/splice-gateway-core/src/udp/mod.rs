@@ -7,6 +7,8 @@
 mod admission;
 mod flow;
 mod table;
+#[cfg(test)]
+mod tests;
 mod transfer;
 
 use std::{

@@ -24,6 +24,7 @@ pub(super) type Core = WorkerCore<LegKey>;
 pub(super) enum LegKey {
     Client(ClientKey),
     Substream(ClientKey),
+    Flow(ClientKey),
 }
 
 pub(super) struct Leg {

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod evacuation;
+mod flows;
 mod leg;
 mod process;
 mod upgrade;
@@ -45,6 +46,8 @@ pub struct Gateway {
     /// `None` without `--floods`: each client is then routed when it connects.
     acceptor: Option<Acceptor>,
     clients: Clients,
+    /// Indexes of `Environment::players`.
+    players: Vec<usize>,
     relays: Vec<(RefusalRelay, Socket)>,
     relayed_at_ms: u64,
 }
@@ -71,6 +74,7 @@ impl Gateway {
             start_count: 1,
             acceptor: environment.options.has_floods.then(|| Acceptor::new(environment)),
             clients: Clients::default(),
+            players: Vec::new(),
             relays: Vec::new(),
             relayed_at_ms: 0,
         }
@@ -109,6 +113,9 @@ impl Gateway {
             self.relay_refusals(environment);
         }
         self.run_clients(environment);
+        if environment.options.has_udp {
+            self.run_players(environment);
+        }
         for process in &mut self.processes {
             process.run_step(&self.health, environment);
         }

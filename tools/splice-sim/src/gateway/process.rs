@@ -46,7 +46,9 @@ impl Process {
         let worker_count = if environment.draw_bool(0.7) { 2 } else { 1 };
         let (directory, balancer) =
             (Arc::new(Directory::new(Vec::new())), Balancer::new(worker_count));
-        let create_worker = |index| Worker::new(name, index, worker_settings.clone(), environment);
+        let flows = super::flows::create_flow_resources(directory.clone());
+        let create_worker =
+            |index| Worker::new(name, index, worker_settings.clone(), flows.clone(), environment);
         Self {
             name: name.to_owned(),
             index,

@@ -19,6 +19,7 @@ use splice_gateway_core::{
 
 use super::{
     Gateway,
+    flows::FlowExport,
     leg::{Leg, LegKey, Transport},
     process::Process,
     worker::{Link, Worker},
@@ -41,6 +42,8 @@ pub(super) struct Upgrade {
     is_waiting_for_workers: bool,
     /// `None` stands for `End`.
     exports: VecDeque<Option<Export>>,
+    /// The successor imports them before it handles `End`.
+    flow_exports: Vec<FlowExport>,
     replies: VecDeque<Reply>,
     is_shut_down: bool,
     is_committed: bool,
@@ -123,6 +126,7 @@ impl Gateway {
             successor: Some((Successor::new(process.workers.len(), newest.workers.len()), process)),
             is_waiting_for_workers: true,
             exports: VecDeque::new(),
+            flow_exports: Vec::new(),
             replies: VecDeque::new(),
             is_shut_down: false,
             is_committed: false,
@@ -177,7 +181,10 @@ impl Upgrade {
         let export = if self.is_waiting_for_workers { None } else { self.exports.pop_front()? };
         let input = match &export {
             None if self.is_waiting_for_workers => SuccessorInput::WorkersIdle,
-            None => SuccessorInput::End,
+            None => {
+                self.flow_exports.drain(..).for_each(|it| process.import_flows(it, environment));
+                SuccessorInput::End
+            }
             Some(it) => SuccessorInput::Tunnel {
                 worker_index: it.worker_index,
                 client_count: it.peers.len(),
@@ -213,8 +220,9 @@ impl Upgrade {
         let input = if is_overdue && !self.is_shut_down {
             PredecessorInput::Timeout
         } else if let Some(index) = self.pending_workers.pop() {
-            self.exports
-                .extend(process.workers[index].export_tunnels(environment).into_iter().map(Some));
+            let exports =
+                process.workers[index].export_tunnels(&mut self.flow_exports, environment);
+            self.exports.extend(exports.into_iter().map(Some));
             PredecessorInput::WorkerExported
         } else if let Some(reply) = self.replies.pop_front() {
             PredecessorInput::Reply(reply)
@@ -236,16 +244,25 @@ impl Upgrade {
 }
 
 impl Worker {
-    fn export_tunnels(&mut self, environment: &mut Environment) -> Vec<Export> {
+    fn export_tunnels(
+        &mut self,
+        flow_exports: &mut Vec<FlowExport>,
+        environment: &mut Environment,
+    ) -> Vec<Export> {
         self.start_turn(environment);
         if self.core.is_separating_links() {
             environment.count_event("exports during a separation of links");
         }
         self.core.prepare_export();
         self.run_actions(environment);
+        self.flows.close_ended_streams(&mut self.core);
         self.is_frozen = true;
         let worker_index = self.core.worker_index();
-        let exports = (self.core.export_backends()).map(|(backend, keys)| {
+        let (flows, others): (Vec<_>, Vec<_>) =
+            self.core.export_backends().partition(|(backend, _)| backend.udp_port.is_some());
+        flow_exports.extend(flows.into_iter().map(|tunnel| self.export_flows(tunnel)));
+        flow_exports.extend(self.export_ended_flows());
+        let exports = others.into_iter().map(|(backend, keys)| {
             export_tunnel(backend, &keys, worker_index, &self.links, &self.legs)
         });
         exports.collect()
@@ -257,6 +274,7 @@ impl Worker {
             let keys = self.core.release_backends();
             keys.links.iter().for_each(|key| _ = self.links.remove(key));
             keys.clients.iter().for_each(|key| _ = self.legs.remove(key));
+            self.flows.release_flows();
             self.run_actions(environment);
         } else {
             self.core.resume_link_sharing();

@@ -12,8 +12,13 @@ use std::{
 use splice_gateway_core::{
     Action, ClientKey, Lease, LinkFailure, LinkKey, LinkOutput, MapUpdate, WorkerCore,
     WorkerSettings,
+    udp::{FlowResources, FlowTable},
 };
-use splice_proto::{id::MapVersion, route::Placement};
+use splice_proto::{
+    id::MapVersion,
+    route::Placement,
+    tunnel::{Event, Tunnel},
+};
 
 use super::leg::{Core, Leg, LegKey};
 use crate::{clients::RoutedClient, environment::Environment, network::Socket};
@@ -29,6 +34,7 @@ pub(super) struct Worker {
     dials: BTreeMap<LinkKey, Placement>,
     pub links: BTreeMap<LinkKey, Link>,
     pub legs: BTreeMap<ClientKey, Leg>,
+    pub flows: FlowTable<LegKey>,
 }
 
 /// Two processes share its socket during an upgrade.
@@ -43,6 +49,7 @@ impl Worker {
         name: &str,
         index: usize,
         settings: WorkerSettings,
+        flow_resources: Arc<FlowResources>,
         environment: &Environment,
     ) -> Self {
         let (updates, applied_version, is_frozen, should_break_links, dials, links, legs) =
@@ -58,6 +65,7 @@ impl Worker {
             dials,
             links,
             legs,
+            flows: FlowTable::new(flow_resources, LegKey::Flow),
         }
     }
 
@@ -66,8 +74,9 @@ impl Worker {
         self.core.start_turn(environment.now());
         for update in mem::take(&mut self.updates) {
             self.applied_version = update.version;
-            self.core.handle_map_update(update);
+            self.core.handle_map_update(update.clone());
             self.run_actions(environment);
+            self.flows.handle_map_update(&update, &mut self.core);
         }
     }
 
@@ -92,6 +101,7 @@ impl Worker {
         self.should_break_links = false;
         self.run_actions(environment);
         self.legs.retain(|&key, leg| leg.serve_client(key, &mut self.core, environment));
+        self.flows.advance_flows(&mut self.core);
         let write_link = |key, mut output: LinkOutput<_>| {
             if let Some(link) = self.links.get(&key).filter(|_| is_connected) {
                 link.socket.borrow().write_if_ready(|buffer, max_len| {
@@ -104,11 +114,9 @@ impl Worker {
             }
             Ok(false)
         };
-        let legs = &mut self.legs;
+        let (legs, flows) = (&mut self.legs, &mut self.flows);
         self.core.end_turn(
-            |key, event, tunnel| {
-                get_leg(legs, key).handle_tunnel_event(key, event, tunnel, environment)
-            },
+            |key, event, tunnel| dispatch_event((legs, flows), key, event, tunnel, environment),
             write_link,
         );
         self.run_actions(environment);
@@ -132,6 +140,9 @@ impl Worker {
                     if !leg.handle_client_event(key, event, &mut self.core, environment) {
                         self.legs.remove(&key);
                     }
+                }
+                Action::Client(LegKey::Flow(key), event) => {
+                    self.flows.handle_client_event(key, event, &mut self.core)
                 }
                 Action::Client(LegKey::Substream(_), _) | Action::Record(_) => {}
             }
@@ -164,7 +175,8 @@ impl Worker {
             if socket.input.len() > previous_len {
                 socket.consume_input(|input| {
                     self.core.handle_link_input(link, input, |key, event, tunnel| {
-                        get_leg(&mut self.legs, key).handle_tunnel_event(
+                        dispatch_event(
+                            (&mut self.legs, &mut self.flows),
                             key,
                             event,
                             tunnel,
@@ -181,7 +193,22 @@ impl Worker {
     }
 }
 
+fn dispatch_event(
+    (legs, flows): (&mut BTreeMap<ClientKey, Leg>, &mut FlowTable<LegKey>),
+    key: LegKey,
+    event: Event,
+    tunnel: &mut Tunnel<LegKey>,
+    environment: &mut Environment,
+) {
+    let LegKey::Flow(client) = key else {
+        return get_leg(legs, key).handle_tunnel_event(key, event, tunnel, environment);
+    };
+    if let Some((path, data)) = flows.handle_tunnel_event(client, &event) {
+        crate::flows::check_reply(path, data, environment);
+    }
+}
+
 fn get_leg(legs: &mut BTreeMap<ClientKey, Leg>, key: LegKey) -> &mut Leg {
-    let (LegKey::Client(key) | LegKey::Substream(key)) = key;
+    let (LegKey::Client(key) | LegKey::Substream(key) | LegKey::Flow(key)) = key;
     legs.get_mut(&key).expect("a closed client has no events")
 }
