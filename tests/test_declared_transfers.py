@@ -2,19 +2,30 @@
 
 import contextlib
 import itertools
+import json
+import os
+import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from websockets import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
 from cluster import Cluster
 from go_programs import TIMEOUT_S, LineClient, build_go_program
 from sidecar_commands import build_python_command, wrap_in_sidecar
+from splice_sdk._encoding import encode_frame
+from splice_sdk._frames import Command, Event
 
 OPTIONS = {"ws": "allows_rollouts=True to asgi.run", "tcp": "AllowsRollouts: true"}
+PYTHON_COMMAND = build_python_command(Path(__file__).with_name("transfers_service.py"))
+INSTANCE_INFO = b'{"activation": "fresh", "generation": 1}'
+UPGRADE_HEAD = json.dumps(
+    {"protocol": "ws", "path": "/", "raw_headers": [], "subprotocols": []}
+    | dict.fromkeys(("client_address", "public_address"), "192.0.2.1:1")
+).encode()
 Client = LineClient | ClientConnection
 service_numbers = itertools.count(1)
 
@@ -35,9 +46,7 @@ class Service:
         if self.scheme == "tcp":
             return LineClient(self.stack, self.address)
         url = "ws://{}:{}".format(*self.address)
-        return self.stack.enter_context(
-            connect(url, proxy=None, open_timeout=TIMEOUT_S, max_size=None)
-        )
+        return self.stack.enter_context(connect(url, proxy=None, open_timeout=TIMEOUT_S))
 
     def deploy_revision(self, *arguments: str) -> str | None:
         """Return the output of the rollout if that fails."""
@@ -54,8 +63,7 @@ def go_program(tmp_path_factory: pytest.TempPathFactory) -> str:
 
 @pytest.fixture(params=["asgi", "go"])
 def service(request: pytest.FixtureRequest, cluster: Cluster, go_program: str) -> Iterator[Service]:
-    python_command = build_python_command(Path(__file__).with_name("transfers_service.py"))
-    scheme, command = ("tcp", [go_program]) if request.param == "go" else ("ws", python_command)
+    scheme, command = ("tcp", [go_program]) if request.param == "go" else ("ws", PYTHON_COMMAND)
     with contextlib.ExitStack() as stack:
         yield Service(cluster, stack, scheme, command)
 
@@ -107,12 +115,31 @@ def test_rollout_splits_none_of_the_slow_handlers_that_overlap(service: Service)
     assert sorted(totals) == list(range(1, 16))
 
 
-def test_exit_after_the_finish_delivers_all_output(service: Service) -> None:
-    client, other = service.connect_client(), service.connect_client()
-    send_request(other)
-    client.send("finish")
-    with contextlib.suppress(OSError, ConnectionClosed):
-        for _ in range(100):  # The program exits with this input unread.
-            other.send("count")
-            time.sleep(0.001)
-    assert len(client.recv(TIMEOUT_S)) == 8 << 20
+@pytest.mark.parametrize("language", ["asgi", "go"])
+def test_exit_with_unread_input_delivers_the_finish(language: str, go_program: str) -> None:
+    """In namespaces the sidecar's socket is TCP, where such an exit discards the queued output."""
+    command, opening = [go_program], [(Event.OPEN, b"{}"), (Event.DATA, b"finish\n")]
+    if language == "asgi":
+        head = len(UPGRADE_HEAD).to_bytes(4, "little") + UPGRADE_HEAD
+        command = PYTHON_COMMAND
+        opening = [(Event.WEBSOCKET_UPGRADE, head), (Event.TEXT_MESSAGE, b"finish")]
+    events = [(Event.VERSION, b'{"stop_ms": 60000}'), (Event.ACTIVATE, INSTANCE_INFO), *opening]
+    output = bytearray()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        listener.settimeout(TIMEOUT_S)
+        address = f"tcp:127.0.0.1:{listener.getsockname()[1]}"
+        environment = os.environ | {"SPLICE_SIDECAR_SOCKET": address}
+        with (
+            subprocess.Popen([*command, "first"], env=environment),
+            listener.accept()[0] as sidecar,
+            contextlib.suppress(ConnectionError),
+        ):
+            sidecar.settimeout(TIMEOUT_S)
+            sidecar.sendall(b"".join(encode_frame(event, 1, payload) for event, payload in events))
+            while data := sidecar.recv(65536):
+                output += data
+                if len(output) < 2 << 20:
+                    sidecar.sendall(encode_frame(Event.PING, 0))
+                time.sleep(0.002)
+    assert encode_frame(Command.FINISH_SERVICE, 0) in output[-4096:]
