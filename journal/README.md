@@ -161,6 +161,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Undeclared state in Node](node-variables.md)
 - [Bounding the Node variable checks](node-variable-budget.md)
 - [The Node adapters' pause](node-pause.md)
+- [ASGI and Go: process images for moves, and a contract for rollouts](asgi-and-go-contract.md)
 - [The Go library](go-library.md)
 - [The test kit](test-kit.md)
 
