@@ -54,6 +54,7 @@ def test_gateway_loopback_is_not_local_to_the_server(lab: Lab) -> None:
 
 
 def test_outbound_connection_comes_from_the_host(lab: Lab) -> None:
+    lab.run_command("outbound", "set", "--destinations=none")
     address = create_tcp_service(lab, "outbound", build_evaluating_command())
     with lab.enter_namespace("control-1"):
         listener = socket.create_server((lab.control_nodes[0].ip, 0))

@@ -29,11 +29,15 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
-@pytest.fixture(scope="module")
-def client(cluster: Cluster) -> Iterator[EvaluatingClient]:
+@pytest.fixture(scope="module", params=["direct", "gateway"])
+def client(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[EvaluatingClient]:
+    """Its server's own connections come from the host, or from the gateway."""
+    destinations = "none" if request.param == "direct" else "127.0.0.0/8,::1"
+    cluster.run_command("outbound", "set", f"--destinations={destinations}")
     address = create_tcp_service(cluster, "shared", build_evaluating_command())
     with EvaluatingClient(address) as connected_client:
         yield connected_client
+    cluster.run_command("service", "delete", "shared")
 
 
 def find_free_port(ip: str = "127.0.0.1") -> int:

@@ -31,6 +31,7 @@ QUEUED_BYTES = 3_000_000
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
     with run_unprivileged_cluster("--control-nodes=1", "--gateways=1") as running_cluster:
+        running_cluster.run_command("outbound", "set", "--destinations=none")
         yield running_cluster
 
 

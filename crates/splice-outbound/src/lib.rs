@@ -10,4 +10,4 @@ mod sockets;
 
 pub use acceptor::Acceptor;
 pub use event_loop::{Driver, DriverGuard, EventLoop};
-pub use sockets::{Sockets, apply_keepalive};
+pub use sockets::Sockets;

@@ -202,7 +202,7 @@ impl Network for Sockets {
 }
 
 /// Gives `socket` the options of a program's socket. An `idle_s` of 0 turns the probes off.
-pub fn apply_keepalive(socket: &impl AsFd, keepalive: Keepalive) -> io::Result<()> {
+fn apply_keepalive(socket: &impl AsFd, keepalive: Keepalive) -> io::Result<()> {
     let Keepalive { idle_s, interval_s, probe_count, user_timeout_ms } = keepalive;
     let socket = SockRef::from(socket);
     socket.set_tcp_user_timeout(Some(Duration::from_millis(user_timeout_ms.into())))?;

@@ -10,6 +10,7 @@ use crate::{
     bridge::Bridge,
     child::ChildArguments,
     forward::{ForwardArguments, Forwarder},
+    network::publish_view,
 };
 
 /// The arguments of `splice sidecar`.
@@ -71,7 +72,9 @@ fn serve_instance(arguments: SidecarArguments) -> Result<()> {
     };
     if arguments.forward.is_enabled() {
         let forwarder = Forwarder::start(arguments.child, arguments.forward, &mut options)?;
-        return Ok(Runtime::new(override_limits(options))?.run(forwarder)?);
+        return Ok(Runtime::new(override_limits(options))?
+            .with_view_observer(publish_view)
+            .run(forwarder)?);
     }
     let (bridge, options) = Bridge::start(
         arguments.child,
@@ -82,5 +85,5 @@ fn serve_instance(arguments: SidecarArguments) -> Result<()> {
             override_limits(options)
         },
     )?;
-    Ok(Runtime::new(options)?.run(bridge)?)
+    Ok(Runtime::new(options)?.with_view_observer(publish_view).run(bridge)?)
 }

@@ -58,7 +58,7 @@ pub(super) enum Transfer {
     OfferQueued,
     /// The next `poll_prepare` has the target's reply.
     OfferSent,
-    Source(MoveSource),
+    Source(Box<MoveSource>),
     OfferAccepted,
     Target(Box<MoveTarget>),
 }
@@ -159,10 +159,10 @@ impl Bridge {
             return Err("the target has chosen an image that was not offered".into());
         };
         let header = Header { address: key.relay, command: self.images.arguments.command.clone() };
-        let (direct, waker) =
-            (isolation.host_relay.direct().clone(), self.images.wakeup.create_waker());
-        self.images.transfer =
-            Transfer::Source(MoveSource::start(context, &header, program, direct, waker)?);
+        let (host_relay, waker) = (&isolation.host_relay, self.images.wakeup.create_waker());
+        self.images.transfer = Transfer::Source(
+            MoveSource::start(context, &header, program, host_relay, waker)?.into(),
+        );
         Ok(())
     }
 
@@ -199,6 +199,7 @@ impl Bridge {
                     part,
                     arguments,
                     namespaces,
+                    isolation.host_relay.gateways().clone(),
                     self.images.wakeup.create_waker(),
                 )
                 .map(|target| self.images.transfer = Transfer::Target(target.into()))

@@ -100,8 +100,14 @@ mod tests {
         let (ip, is_v6_only) =
             listener.strip_suffix(" only").map_or((listener, false), |it| (it, true));
         let address = (ip.parse::<IpAddr>().unwrap(), 80).into();
-        let listeners =
-            [SocketEntry { address, is_v6_only, inode: 0, queued_bytes: 0, buffer_bytes: 0 }];
+        let listeners = [SocketEntry {
+            address,
+            peer_address: address,
+            is_v6_only,
+            inode: 0,
+            queued_bytes: 0,
+            buffer_bytes: 0,
+        }];
         let client = Client::new(client.parse().unwrap(), is_same_machine);
         let (source, destination) = select_addresses(client, &listeners, None).unwrap();
         format!("{source} {destination}")

@@ -83,14 +83,14 @@ impl Forwarder {
     }
 
     pub(super) fn start_source(&self, context: &mut Context) -> Result<MoveSource> {
-        let direct = self.check_image_support().map_err(MoveRefusal)?.host_relay.direct().clone();
+        let host_relay = &self.check_image_support().map_err(MoveRefusal)?.host_relay;
         let server = self.server.as_ref().filter(|_| !self.is_starting);
         let Some(Server { program: Some(program), connector, .. }) = server else {
             return Err("the server does not listen yet".into());
         };
         let command = self.child_arguments.command.clone();
         let header = Header { address: connector.address(), command };
-        MoveSource::start(context, &header, program, direct, self.wakeup.create_waker())
+        MoveSource::start(context, &header, program, host_relay, self.wakeup.create_waker())
     }
 
     pub(super) fn poll_source(
@@ -114,8 +114,9 @@ impl Forwarder {
         // The skeleton repeats a `connect` in progress, which must not leave before the activation.
         isolation.host_relay.direct().pause_admission();
         let (arguments, namespaces) = (self.child_arguments.clone(), isolation.namespaces.clone());
-        let waker = self.wakeup.create_waker();
-        self.target = Some(MoveTarget::start(key, part, arguments, namespaces, waker)?);
+        let (gateways, waker) =
+            (isolation.host_relay.gateways().clone(), self.wakeup.create_waker());
+        self.target = Some(MoveTarget::start(key, part, arguments, namespaces, gateways, waker)?);
         Ok(())
     }
 

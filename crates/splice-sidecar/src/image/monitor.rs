@@ -31,7 +31,10 @@ impl RefusalMonitor {
             let (mut reported_cause, mut interval) = (None, MIN_SCAN_INTERVAL / 10);
             while stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
                 let start_time = Instant::now();
-                let cause = describe_causes(&program, direct.list_peers(DIRECT_CONNECTION_TIMEOUT));
+                let cause = describe_causes(
+                    &program,
+                    direct.list_blocking_peers(DIRECT_CONNECTION_TIMEOUT),
+                );
                 interval = MIN_SCAN_INTERVAL.max(start_time.elapsed() * SCAN_INTERVAL_FACTOR);
                 if cause != reported_cause && change_sender.send(cause.clone()).is_ok() {
                     reported_cause = cause;
@@ -60,5 +63,9 @@ pub(super) fn describe_peers(peers: &[Peer]) -> Option<String> {
         names.push(format!("{count} more"));
     }
     let names = Some(names.join(", ")).filter(|names| !names.is_empty())?;
-    Some(format!("the program has {names}, which cannot leave this host; a forced move resets it"))
+    let remedy = peers.iter().find_map(|it| it.describe_remedy()).map(|it| format!("; {it}"));
+    let remedy = remedy.unwrap_or_default();
+    Some(format!(
+        "the program has {names}, which cannot leave this host; a forced move resets it{remedy}"
+    ))
 }

@@ -12,10 +12,11 @@ use splice_image::{
 use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
-    FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, Relays, WAKE_KEY, convert_error,
+    FORMAT_VERSION, HEADER_PART_KEY, Header, OUTBOUND_PART_KEY, RECORD_PART_KEY, Relays, WAKE_KEY,
+    convert_error,
     monitor::{DIRECT_CONNECTION_TIMEOUT, describe_peers},
 };
-use crate::network::DirectConnections;
+use crate::network::{DirectConnections, HostRelay, OutboundSource};
 
 /// The engine's records wait while this much waits for the network.
 const MAX_BACKLOG_BYTES: usize = 512 << 10;
@@ -31,6 +32,7 @@ pub(crate) struct MoveSource {
     convergence: Convergence,
     round_start_time: Instant,
     direct: DirectConnections,
+    outbound: OutboundSource,
     start_time: Instant,
     /// Since when new direct connections wait.
     admission_pause_time: Option<Instant>,
@@ -57,11 +59,14 @@ impl MoveSource {
         context: &mut Context,
         header: &Header,
         program: &Program,
-        direct: DirectConnections,
+        host_relay: &HostRelay,
         wake: Waker,
     ) -> Result<Self> {
         context.copy_part(HEADER_PART_KEY, Some(&postcard::to_vec(&(FORMAT_VERSION, header))?));
         let engine = ImageSource::start(program, wake.clone())?;
+        let (outbound, part) = OutboundSource::start(host_relay.gateways().clone())?;
+        context.copy_part(OUTBOUND_PART_KEY, Some(&part));
+        let direct = host_relay.direct().clone();
         let convergence = Convergence::new(context.get_freeze_timeout() / 2);
         let (step, start_time) = (Step::Copying, Instant::now());
         Ok(Self {
@@ -70,6 +75,7 @@ impl MoveSource {
             engine,
             step,
             direct,
+            outbound,
             start_time,
             admission_pause_time: None,
             wake,
@@ -123,7 +129,7 @@ impl MoveSource {
     pub fn poll_freeze(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Poll<Result> {
         if self.step == Step::Converged {
             self.step = Step::Freezing;
-            self.engine.freeze(relays.suspend_relays());
+            self.engine.freeze([relays.suspend_relays(), self.outbound.freeze()].concat());
         }
         self.handle_events(context, relays)?;
         if self.step == Step::Frozen { Poll::Ready(Ok(())) } else { Poll::Pending }
@@ -135,12 +141,15 @@ impl MoveSource {
         let has_suspended_relays = self.is_paused();
         while has_suspended_relays && self.step != Step::Resumed {
             match self.engine.poll_event() {
-                Some(SourceEvent::Detached(connections)) => relays.detach_connections(connections),
+                Some(SourceEvent::Detached(connections)) => {
+                    relays.detach_connections(self.outbound.detach_connections(connections))
+                }
                 Some(SourceEvent::Resumed(_)) => self.step = Step::Resumed,
                 Some(_) => {}
                 None => thread::sleep(THAW_POLL_INTERVAL),
             }
         }
+        self.outbound.resume();
         self.direct.resume_admission();
     }
 
@@ -164,11 +173,20 @@ impl MoveSource {
             match self.engine.poll_event() {
                 None => return Ok(()),
                 Some(SourceEvent::Record(record)) => {
+                    if let Some(part) = self.outbound.poll_part()? {
+                        context.copy_part(OUTBOUND_PART_KEY, Some(&part));
+                    }
                     context.copy_part(RECORD_PART_KEY, Some(&record))
                 }
                 Some(SourceEvent::RoundEnded(summary)) => self.step = Step::RoundEnded(summary),
-                Some(SourceEvent::Detached(connections)) => relays.detach_connections(connections),
-                Some(SourceEvent::Frozen) => self.step = Step::Frozen,
+                Some(SourceEvent::Detached(connections)) => {
+                    relays.detach_connections(self.outbound.detach_connections(connections))
+                }
+                Some(SourceEvent::Frozen) => {
+                    let part = self.outbound.export_image(context.is_move_forced())?;
+                    context.copy_part(OUTBOUND_PART_KEY, Some(&part));
+                    self.step = Step::Frozen;
+                }
                 Some(SourceEvent::Resumed(error)) => {
                     self.step = Step::Resumed;
                     let error = error.unwrap_or(ImageError::Failed("the capture has ended".into()));
@@ -192,7 +210,7 @@ impl MoveSource {
             }
             Some(time) => (time.elapsed(), Duration::ZERO, ADMISSION_PAUSE_TIMEOUT),
         };
-        let peers = self.direct.list_peers(min_age);
+        let peers = self.direct.list_blocking_peers(min_age);
         if self.admission_pause_time.is_none() && (peers.is_empty() || is_forced) {
             self.admission_pause_time = Some(Instant::now());
         } else if let Some(cause) = describe_peers(&peers).filter(|_| elapsed_time >= timeout) {
@@ -200,6 +218,11 @@ impl MoveSource {
                 return Poll::Ready(Err(MoveRefusal(cause).into()));
             }
             tracing::warn!(?peers, "resetting the program's direct connections for a forced move");
+            self.direct.reset_connections();
+        } else if peers.is_empty()
+            && (elapsed_time >= timeout || self.direct.are_all_older(timeout))
+        {
+            // Any that are open are resettable, and unlikely to end by themselves.
             self.direct.reset_connections();
         }
         if self.admission_pause_time.is_some() && self.direct.pause_admission() {

@@ -7,8 +7,13 @@ use splice_image::{ConnectionQueues, ImageTarget, Program, TargetEvent, Waker};
 use splice_namespace::Namespaces;
 use splice_sdk::{Context, MoveRefusal, Result};
 
-use super::{FORMAT_VERSION, HEADER_PART_KEY, Header, RECORD_PART_KEY, Relays, convert_error};
+use super::{
+    FORMAT_VERSION, HEADER_PART_KEY, Header, OUTBOUND_PART_KEY, RECORD_PART_KEY, Relays,
+    convert_error,
+};
 use crate::child::{Child, ChildArguments, create_program_options};
+
+use crate::network::{GatewayConnections, OutboundTarget};
 
 pub(crate) struct MoveTarget {
     /// It is dropped first, and kills the skeleton unless that was activated.
@@ -20,6 +25,7 @@ pub(crate) struct MoveTarget {
     child: Option<Child>,
     staged_image: Option<(Program, Vec<ConnectionQueues>)>,
     snapshot: Option<Vec<u8>>,
+    outbound: OutboundTarget,
     is_activated: bool,
 }
 
@@ -37,6 +43,7 @@ impl MoveTarget {
         part: &[u8],
         arguments: ChildArguments,
         namespaces: Rc<Namespaces>,
+        gateways: GatewayConnections,
         wake: Waker,
     ) -> Result<Self> {
         if key != HEADER_PART_KEY {
@@ -55,6 +62,7 @@ impl MoveTarget {
                          clients to another program";
             return Err(MoveRefusal(cause.into()).into());
         }
+        let outbound = OutboundTarget::new(gateways, wake.clone());
         let engine = ImageTarget::start(create_program_options(&namespaces, &arguments), wake)?;
         Ok(Self {
             engine,
@@ -64,6 +72,7 @@ impl MoveTarget {
             child: None,
             staged_image: None,
             snapshot: None,
+            outbound,
             is_activated: false,
         })
     }
@@ -74,6 +83,7 @@ impl MoveTarget {
 
     pub fn restore_part(&mut self, key: u64, part: &[u8]) -> Result {
         match key {
+            OUTBOUND_PART_KEY => self.outbound.restore_part(part)?,
             RECORD_PART_KEY => self.engine.push_record(Bytes::copy_from_slice(part)),
             _ => return Err(format!("an image has no part {key:#x}").into()),
         }
@@ -90,13 +100,13 @@ impl MoveTarget {
         context: &mut Context,
         relays: &mut dyn Relays,
     ) -> Poll<Result<Option<RestoredServer>>> {
-        let is_applied = self.engine.get_backlog_bytes() == 0;
+        let is_applied = self.engine.get_backlog_bytes() == 0 && !self.outbound.is_dialling();
         self.handle_events(context, relays)?;
         let Some(snapshot) = &self.snapshot else {
             return if is_applied { Poll::Ready(Ok(None)) } else { Poll::Pending };
         };
         let Some((program, queues)) = self.staged_image.take() else { return Poll::Pending };
-        relays.restore_relays(snapshot, queues)?;
+        relays.restore_relays(snapshot, self.outbound.restore_relays(queues)?)?;
         let child = self.child.take().ok_or("the image has no process")?;
         Poll::Ready(Ok(Some(RestoredServer { header: self.header.clone(), child, program })))
     }
@@ -105,6 +115,7 @@ impl MoveTarget {
     pub fn activate(&mut self) {
         self.is_activated = true;
         self.engine.activate();
+        self.outbound.activate();
     }
 
     pub fn is_activated(&self) -> bool {
@@ -124,11 +135,16 @@ impl MoveTarget {
                 }
                 TargetEvent::Connected(sockets) => {
                     for (key, socket) in sockets {
-                        relays.add_placeholder(context, key, socket)?;
+                        if let Some(socket) = self.outbound.add_socket(key, socket) {
+                            relays.add_placeholder(context, key, socket)?;
+                        }
                     }
                 }
                 TargetEvent::Disconnected(keys) => {
-                    keys.into_iter().for_each(|key| relays.remove_placeholder(key));
+                    for key in keys {
+                        self.outbound.remove_socket(key);
+                        relays.remove_placeholder(key);
+                    }
                 }
                 TargetEvent::Staged { program, queues } => {
                     self.staged_image = Some((program, queues))

@@ -13,6 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use slab::Slab;
 use socket2::{SockRef, TcpKeepalive};
+use splice_proto::outbound::is_listed;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::{
@@ -21,6 +22,8 @@ use tokio::{
     },
     sync::Notify,
 };
+
+use super::access::get_access;
 
 const BUFFER_BYTES: usize = 32 << 10;
 /// The child's own probes end at the sidecar, so the sidecar detects a peer that has vanished.
@@ -71,6 +74,21 @@ impl DirectConnections {
         let entries = table.entries.iter().map(|(_, entry)| entry);
         let peers = entries.filter(|(_, time)| time.elapsed() >= min_age).map(|&(peer, _)| peer);
         Vec::from_iter(peers.collect::<BTreeSet<_>>())
+    }
+
+    /// Like [`Self::list_peers`], without those that the operator has declared resettable.
+    pub fn list_blocking_peers(&self, min_age: Duration) -> Vec<Peer> {
+        let (mut peers, access) = (self.list_peers(min_age), get_access());
+        let resettable = access.as_ref().map_or(&[][..], |it| &it.outbound.resettable);
+        peers.retain(|peer| {
+            !matches!(*peer, Peer::Destination(it) | Peer::Datagrams(it) if is_listed(resettable, it))
+        });
+        peers
+    }
+
+    /// Returns whether every open connection is at least `min_age` old.
+    pub fn are_all_older(&self, min_age: Duration) -> bool {
+        self.0.table.lock().entries.iter().all(|(_, (_, time))| time.elapsed() >= min_age)
     }
 
     /// Makes new connections wait, for a move. Returns whether none is open.
@@ -147,6 +165,34 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.connections.0.table.lock().entries.remove(self.key);
+    }
+}
+
+impl Peer {
+    /// Returns the setting with which this peer would not refuse a move.
+    pub fn describe_remedy(self) -> Option<String> {
+        let is_listed_at =
+            |address| get_access().filter(|it| is_listed(&it.outbound.destinations, address));
+        Some(match self {
+            Self::Destination(address) => match is_listed_at(address) {
+                Some(access) if access.outbound.is_unsupported => {
+                    "no gateway can carry it: upgrade the gateways, and let the program reconnect"
+                        .into()
+                }
+                Some(_) => "a gateway will carry it once the program has reconnected".into(),
+                None if address.ip().is_loopback() => format!(
+                    "`splice service update NAME --outbound-resettable {address}` lets a move reset it"
+                ),
+                None => format!(
+                    "`splice service update NAME --outbound {address}` lets a gateway carry later \
+                     ones, and `--outbound-resettable` lets a move reset it"
+                ),
+            },
+            Self::Datagrams(address) => format!(
+                "`splice service update NAME --outbound-resettable {address}` lets a move end it"
+            ),
+            _ => return None,
+        })
     }
 }
 

@@ -1,13 +1,16 @@
 //! Connects the child's network namespace with the host's network.
 //!
-//! The child's own connections and datagrams are repeated from the host, so they have the host's
-//! source address and reach, its loopback included. A thread does that, because a server already
-//! connects while it starts. See `journal/child-namespaces.md`.
+//! A gateway carries the child's own connections to the listed destinations. The others, and its
+//! datagrams, are repeated from the host, so they have the host's source address and reach, its
+//! loopback included. A thread does that, because a server already connects while it starts.
+//! See `journal/child-namespaces.md`.
 
 pub(crate) mod socket_table;
 
+mod access;
 mod direct;
 mod exposed;
+mod gateways;
 mod injector;
 mod outbound_tcp;
 mod outbound_udp;
@@ -28,10 +31,13 @@ use splice_namespace::{
     SocketFactory,
     network::{PacketId, PacketQueue, Verdict},
 };
+pub(crate) use splice_proto::outbound::Flow;
 use tokio::{sync::mpsc, task::LocalSet};
 
 pub(crate) use self::{
+    access::publish_view,
     direct::{DirectConnections, Peer},
+    gateways::{GatewayConnections, OutboundSource, OutboundTarget},
     injector::Injector,
 };
 use self::{outbound_tcp::TcpOutbound, outbound_udp::UdpOutbound};
@@ -45,6 +51,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The thread ends when this is dropped.
 pub(crate) struct HostRelay {
     direct: DirectConnections,
+    gateways: GatewayConnections,
     exposed_addresses: mpsc::UnboundedSender<SocketAddr>,
 }
 
@@ -52,14 +59,8 @@ pub(crate) struct HostRelay {
 struct Network {
     sockets: SocketFactory,
     queue: PacketQueue,
+    gateways: GatewayConnections,
     direct: DirectConnections,
-}
-
-/// The addresses of a packet in the child's namespace.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Flow {
-    pub source: SocketAddr,
-    pub destination: SocketAddr,
 }
 
 impl HostRelay {
@@ -70,20 +71,35 @@ impl HostRelay {
         let listeners = outbound_tcp::open_listeners(sockets)
             .context("cannot listen for the child's connections")?;
         let direct = DirectConnections::default();
-        let network = Network { sockets: sockets.clone(), queue, direct: direct.clone() };
+        let gateways = GatewayConnections::start()?;
+        let network = Network {
+            sockets: sockets.clone(),
+            queue,
+            direct: direct.clone(),
+            gateways: gateways.clone(),
+        };
+        let network = Arc::new(network);
+        let weak_network = Arc::downgrade(&network);
+        thread::Builder::new()
+            .name("keepalive".into())
+            .spawn(move || gateways::mirror_keepalives(&weak_network))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (exposed_addresses, receiver) = mpsc::unbounded_channel();
         thread::Builder::new().name("host-relay".into()).spawn(move || {
-            let relay = relay_packets(Arc::new(network), listeners, receiver);
+            let relay = relay_packets(network, listeners, receiver);
             if let Err(error) = LocalSet::new().block_on(&runtime, relay) {
                 tracing::error!(%error, "cannot relay the child's own connections any more");
             }
         })?;
-        Ok(Self { direct, exposed_addresses })
+        Ok(Self { direct, gateways, exposed_addresses })
     }
 
     pub fn direct(&self) -> &DirectConnections {
         &self.direct
+    }
+
+    pub fn gateways(&self) -> &GatewayConnections {
+        &self.gateways
     }
 
     /// Relays the connections to the host's `address` to the same port of the child.
@@ -95,6 +111,7 @@ impl HostRelay {
 impl Drop for HostRelay {
     fn drop(&mut self) {
         self.direct.wait_until_closed(FLUSH_TIMEOUT);
+        self.gateways.close_sessions(FLUSH_TIMEOUT);
     }
 }
 

@@ -1,10 +1,10 @@
 //! The TCP connections that the child opens.
 //!
-//! Its SYN waits in the queue until the host's own attempt has ended, so its `connect` has the same
-//! result as on the host.
+//! Its SYN waits in the queue until the attempt of the host or of a gateway has ended, so its
+//! `connect` has the same result.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::HashMap,
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
@@ -18,6 +18,7 @@ use splice_namespace::{
     SocketFactory,
     network::{DIVERT_PORT, PacketId, Verdict, is_internal_address},
 };
+use splice_proto::outbound::ConnectFailure;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::oneshot,
@@ -26,7 +27,11 @@ use tokio::{
 };
 
 use super::{
-    Flow, Network, RETRY_INTERVAL, convert_error, direct::Peer, get_chosen_ip,
+    Flow, Network, RETRY_INTERVAL,
+    access::{get_access, watch_access, watch_until_maintained},
+    convert_error,
+    direct::Peer,
+    get_chosen_ip,
     socket_table::SocketTable,
 };
 use crate::forward::is_reserved_address;
@@ -35,19 +40,24 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// Nothing reports that the child has closed a socket that is still connecting.
 const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A move waits for a handshake, so its abandonment is noticed sooner.
+const HANDSHAKE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
 pub(super) struct TcpOutbound {
     network: Arc<Network>,
     table: SocketTable,
     /// The connections that are being made. Each gets the sidecar's end once that is accepted.
     attempts: RefCell<HashMap<Flow, Option<oneshot::Sender<TcpStream>>>>,
+    /// The first connection has started to follow the view, or has found no way to.
+    is_view_expected: Cell<Option<bool>>,
 }
 
 /// Where a connection of the child goes.
 enum Route {
     /// The child itself listens there.
     Internal,
-    /// From the host.
-    Direct,
+    /// Through a gateway if the operator has listed the destination, and otherwise from the host.
+    External,
     Rejected(Verdict),
 }
 
@@ -71,7 +81,13 @@ impl TcpOutbound {
         listeners: Vec<std::net::TcpListener>,
     ) -> io::Result<Rc<Self>> {
         let table = SocketTable::open(Some(&network.sockets)).map_err(io::Error::other)?;
-        let outbound = Rc::new(Self { network, table, attempts: RefCell::default() });
+        let outbound = Rc::new(Self {
+            network,
+            table,
+            attempts: RefCell::default(),
+            is_view_expected: Cell::new(None),
+        });
+        spawn_local(outbound.clone().apply_views());
         for listener in listeners {
             spawn_local(outbound.clone().accept_connections(TcpListener::from_std(listener)?));
         }
@@ -87,9 +103,9 @@ impl TcpOutbound {
         match self.select_route(flow.destination) {
             Route::Internal => self.network.send_verdict(id, Verdict::Deliver),
             Route::Rejected(verdict) => self.network.send_verdict(id, verdict),
-            Route::Direct => {
+            Route::External => {
                 self.attempts.borrow_mut().insert(flow, None);
-                spawn_local(self.clone().relay_directly(id, flow));
+                spawn_local(self.clone().relay_connection(id, flow));
             }
         }
     }
@@ -107,14 +123,76 @@ impl TcpOutbound {
         } else if is_reserved_address(ip) {
             Route::Rejected(Verdict::Refuse)
         } else {
-            Route::Direct
+            Route::External
+        }
+    }
+
+    async fn apply_views(self: Rc<Self>) {
+        let mut changes = watch_access();
+        changes.mark_changed();
+        while changes.changed().await.is_ok() {
+            get_access().inspect(|access| self.network.gateways.apply_access(access));
+        }
+    }
+
+    /// Returns once the lists of destinations are known, or will not be before the child has started.
+    async fn wait_for_view(&self) {
+        let start_watch = || {
+            let text = std::fs::read(std::env::var_os(splice_api::LAUNCH_FILE_VARIABLE)?).ok()?;
+            Some(spawn_local(watch_until_maintained(serde_json::from_slice(&text).ok()?)))
+        };
+        if get_access().is_none() {
+            let is_expected =
+                self.is_view_expected.get().unwrap_or_else(|| start_watch().is_some());
+            self.is_view_expected.set(Some(is_expected));
+            let _ = watch_access().wait_for(|access| access.is_some() || !is_expected).await;
+        }
+    }
+
+    async fn relay_connection(self: Rc<Self>, id: PacketId, flow: Flow) {
+        let view = async {
+            self.wait_for_view().await;
+            Ok(())
+        };
+        if self.run_until_abandoned(flow, ABANDONMENT_CHECK_INTERVAL, view).await.is_err() {
+            self.network.send_verdict(id, Verdict::Discard);
+        } else if get_access().is_some_and(|access| access.is_carried(flow.destination))
+            && get_chosen_ip(flow.source).is_none()
+        {
+            self.relay_through_gateway(id, flow).await;
+        } else {
+            return self.relay_directly(id, flow).await;
+        }
+        self.attempts.borrow_mut().remove(&flow);
+    }
+
+    async fn relay_through_gateway(&self, id: PacketId, flow: Flow) {
+        let connection = async { Ok(self.network.gateways.connect(flow).await) };
+        let Ok(result) =
+            self.run_until_abandoned(flow, ABANDONMENT_CHECK_INTERVAL, connection).await
+        else {
+            return self.network.send_verdict(id, Verdict::Discard);
+        };
+        // A move's pause must find the child's socket either connecting or relayed.
+        let _registration =
+            self.network.direct.admit_connection(Peer::Destination(flow.destination)).await;
+        match result {
+            Ok(attempt) => {
+                if let Ok(socket) =
+                    self.complete_handshake(id, flow).await.and_then(TcpStream::into_std)
+                {
+                    attempt.attach_socket(socket);
+                }
+            }
+            Err(failure) => self.network.send_verdict(id, convert_failure(failure)),
         }
     }
 
     async fn relay_directly(self: Rc<Self>, id: PacketId, flow: Flow) {
         let peer = Peer::Destination(flow.destination);
         let registration = self.network.direct.admit_connection(peer).await;
-        let connection = self.run_until_abandoned(flow, connect_from_host(flow));
+        let connection =
+            self.run_until_abandoned(flow, ABANDONMENT_CHECK_INTERVAL, connect_from_host(flow));
         let sockets = match registration.run_until_reset(connection).await {
             Ok(host) => self.complete_handshake(id, flow).await.map(|child| (child, host)),
             Err(error) => {
@@ -133,18 +211,22 @@ impl TcpOutbound {
         let (sender, receiver) = oneshot::channel();
         self.attempts.borrow_mut().insert(flow, Some(sender));
         self.network.send_verdict(id, Verdict::Divert);
-        self.run_until_abandoned(flow, async { receiver.await.map_err(io::Error::other) }).await
+        self.run_until_abandoned(flow, HANDSHAKE_CHECK_INTERVAL, async {
+            receiver.await.map_err(io::Error::other)
+        })
+        .await
     }
 
     async fn run_until_abandoned<T>(
         &self,
         flow: Flow,
+        interval: Duration,
         future: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
         let wait_for_abandonment = async {
-            sleep(ABANDONMENT_CHECK_INTERVAL).await;
+            sleep(interval).await;
             while self.table.is_connecting(flow.source).unwrap_or(true) {
-                sleep(ABANDONMENT_CHECK_INTERVAL).await;
+                sleep(interval).await;
             }
             // The handshake may have completed just now.
             sleep(RETRY_INTERVAL).await;
@@ -173,6 +255,18 @@ impl TcpOutbound {
                 }
             }
         }
+    }
+}
+
+fn convert_failure(failure: ConnectFailure) -> Verdict {
+    match failure {
+        ConnectFailure::Refused | ConnectFailure::ConnectionLimit => Verdict::Refuse,
+        ConnectFailure::HostUnreachable => Verdict::HostUnreachable,
+        ConnectFailure::NetworkUnreachable => Verdict::NetworkUnreachable,
+        // The child repeats its SYN until its own timeout. By then the lists agree again.
+        ConnectFailure::ConnectTimeout
+        | ConnectFailure::NotListed
+        | ConnectFailure::Unavailable => Verdict::Discard,
     }
 }
 

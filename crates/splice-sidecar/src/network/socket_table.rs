@@ -15,6 +15,8 @@ use netlink_packet_sock_diag::{
 use socket2::{Socket, Type};
 use splice_namespace::SocketFactory;
 
+use super::Flow;
+
 const NETLINK_SOCK_DIAG: i32 = 4;
 /// The kernel fills no netlink datagram past this size.
 const DATAGRAM_BYTES: usize = 32 << 10;
@@ -28,6 +30,7 @@ pub(crate) struct SocketTable {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SocketEntry {
     pub address: SocketAddr,
+    pub peer_address: SocketAddr,
     pub is_v6_only: bool,
     pub inode: u64,
     /// What the receive queue of a UDP socket takes, and its limit, with the kernel's overhead.
@@ -68,6 +71,17 @@ impl SocketTable {
         Ok(!self.list_sockets(IPPROTO_TCP, StateFlags::SYN_SENT, source.port())?.is_empty())
     }
 
+    /// Returns each TCP connection with its canonical addresses, and the inode of its socket.
+    pub fn list_connections(&self) -> Result<Vec<(Flow, u64)>> {
+        let states = StateFlags::ESTABLISHED | StateFlags::CLOSE_WAIT | StateFlags::FIN_WAIT2;
+        let describe_entry = |entry: SocketEntry| {
+            let [source, destination] = [entry.address, entry.peer_address]
+                .map(|it| (it.ip().to_canonical(), it.port()).into());
+            (Flow { source, destination }, entry.inode)
+        };
+        Ok(self.list_sockets(IPPROTO_TCP, states, 0)?.into_iter().map(describe_entry).collect())
+    }
+
     pub fn has_udp_socket(&self, port: u16) -> Result<bool> {
         Ok(!self.list_udp_sockets(port)?.is_empty())
     }
@@ -76,6 +90,7 @@ impl SocketTable {
         self.list_sockets(IPPROTO_UDP, StateFlags::all(), port)
     }
 
+    /// A `port` of 0 matches all.
     fn list_sockets(
         &self,
         protocol: u8,
@@ -93,7 +108,7 @@ impl SocketTable {
                 InetRequest { family, protocol, extensions, states: states.clone(), socket_id };
             self.dump_sockets(request, &mut entries)?;
         }
-        entries.retain(|entry| entry.address.port() == port);
+        entries.retain(|entry| port == 0 || entry.address.port() == port);
         Ok(entries)
     }
 
@@ -120,6 +135,7 @@ impl SocketTable {
                         let (queued_bytes, buffer_bytes) = memory.unwrap_or_default();
                         entries.push(SocketEntry {
                             address: (id.source_address, id.source_port).into(),
+                            peer_address: (id.destination_address, id.destination_port).into(),
                             is_v6_only: response.nlas.contains(&Nla::SkV6Only(true)),
                             inode: response.header.inode.into(),
                             queued_bytes,

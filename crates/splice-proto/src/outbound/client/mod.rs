@@ -33,7 +33,7 @@ const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(500);
 
 /// The addresses of a connection, as the program sees them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Flow {
     pub source: SocketAddr,
     pub destination: SocketAddr,

@@ -315,7 +315,7 @@ impl SessionClient {
                 id,
                 &format!("no link within timeouts.tunnel_ms = {tunnel_ms}"),
             );
-        } else if session.failure_count > 0 {
+        } else if detach_time + FALLBACK_DELAY <= now {
             // The program has sent no byte on these, so another gateway can take them.
             let relays = session.endpoint.relays.iter();
             let requested = relays.filter(|(_, relay)| relay.socket == SocketState::Requested);
