@@ -123,6 +123,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 
 ## Operations and security
 
+- [Bans, and limits for each client prefix](bans.md)
 - [Revisions, trials and rollouts](revisions.md)
 - [Starts that find a failed program](failed-programs.md)
 - [Finding the imports of a JavaScript file](javascript-imports.md)
