@@ -42,7 +42,11 @@ const ROOT_CAPABILITIES: CapabilitySet = CapabilitySet::CHOWN
     .union(CapabilitySet::SETUID)
     .union(CapabilitySet::SETPCAP)
     .union(CapabilitySet::NET_BIND_SERVICE)
+    .union(CapabilitySet::IPC_OWNER)
     .union(CapabilitySet::SYS_CHROOT);
+/// A skeleton chooses pids and other ids, and binds Unix sockets in a private root directory.
+const SKELETON_CAPABILITIES: CapabilitySet =
+    CapabilitySet::CHECKPOINT_RESTORE.union(CapabilitySet::SYS_CHROOT);
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 /// A tracer hides an exit until it has seen it.
 const TRACER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,7 +65,7 @@ pub struct SpawnOptions {
     pub pid: i32,
     /// What its `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` are ahead of the caller's.
     pub clock_offsets_ns: [i64; 2],
-    /// Gives it `CAP_CHECKPOINT_RESTORE` as an ambient capability, which its tracer must drop.
+    /// Gives it `CAP_CHECKPOINT_RESTORE` and `CAP_SYS_CHROOT` as ambient capabilities, which its tracer must drop.
     pub is_skeleton: bool,
 }
 
@@ -144,7 +148,7 @@ fn execute_program(
 
 /// With `no_new_privs`, no `execve` adds to the permitted set, not even for root.
 fn limit_capabilities(is_skeleton: bool) -> io::Result<()> {
-    let bounding = ROOT_CAPABILITIES | CapabilitySet::CHECKPOINT_RESTORE;
+    let bounding = ROOT_CAPABILITIES | SKELETON_CAPABILITIES;
     let capabilities = (0..u64::BITS).map(|bit| CapabilitySet::from_bits_retain(1 << bit));
     for capability in capabilities.filter(|&capability| !bounding.contains(capability)) {
         match remove_capability_from_bounding_set(capability) {
@@ -154,11 +158,11 @@ fn limit_capabilities(is_skeleton: bool) -> io::Result<()> {
         }
     }
     let select = |is_kept, set| if is_kept { set } else { CapabilitySet::empty() };
-    let inheritable = select(is_skeleton, CapabilitySet::CHECKPOINT_RESTORE);
+    let inheritable = select(is_skeleton, SKELETON_CAPABILITIES);
     let permitted = inheritable | select(geteuid().is_root(), ROOT_CAPABILITIES);
     set_capabilities(None, CapabilitySets { effective: permitted, permitted, inheritable })?;
-    if is_skeleton {
-        configure_capability_in_ambient_set(inheritable, true)?;
+    for capability in inheritable {
+        configure_capability_in_ambient_set(capability, true)?;
     }
     Ok(set_no_new_privs(true)?)
 }

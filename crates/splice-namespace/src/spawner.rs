@@ -60,6 +60,7 @@ fn join_namespaces(namespaces: [OwnedFd; 2]) -> Result<bool> {
         move_into_link_name_space(namespace.as_fd(), None).context("cannot join a namespace")?;
     }
     process::create_time_namespace([0, 0]).context("cannot create a time namespace")?;
+    syscalls::unshare_namespaces(UnshareFlags::NEWIPC).context("cannot create an IPC namespace")?;
     syscalls::unshare_namespaces(UnshareFlags::NEWNET)
         .context("cannot create a network namespace")?;
     network::configure_network(&settings)

@@ -85,8 +85,9 @@ fn only_a_skeleton_may_choose_pids() {
         let fixture = Fixture::new();
         let script = "grep CapPrm /proc/self/status | cut -f2";
         let process = fixture.spawn_script(script, |options| options.is_skeleton = is_skeleton);
-        let root_bits = if geteuid().is_root() { 0x4_05fb } else { 0 };
-        let expected = format!("{:016x}\n", u64::from(is_skeleton) << 40 | root_bits);
+        let root_bits = if geteuid().is_root() { 0x4_85fb } else { 0 };
+        let expected =
+            format!("{:016x}\n", (u64::from(is_skeleton) * (1 << 40 | 1 << 18)) | root_bits);
         assert_eq!(fixture.read_output(&process), expected);
     }
 }

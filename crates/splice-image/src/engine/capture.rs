@@ -21,6 +21,7 @@ use super::records::{FORMAT_VERSION, FinalState, Record, RecordWriter};
 use super::refusals::{RefusalList, convert_error, explain_error};
 use super::stop::{StoppedTree, Stopper};
 use super::survey::{add_observed_refusals, check_process, list_processes};
+use super::system_v::SystemVState;
 use super::threads::interrupted::InterruptedCalls;
 use super::throttle::Throttle;
 use super::tracer::Tracer;
@@ -203,6 +204,12 @@ impl Capture<'_> {
                 self.retry_refusals(|it| it.run_as_tracer(Self::scan_skeleton))?;
             self.send_table(table, fd_limits)?;
         }
+        // A device's write to a pinned page sets no mark. Each such transfer belongs to a blocked
+        // thread, so after a stop all that began before the scan have ended.
+        if self.program.monitor.observations.lock().features.has_direct_io {
+            self.tracked.scan_ahead(self.files)?;
+            self.run_as_tracer(|it| it.stop_program(false).map(drop))?;
+        }
         let (tracked, files, writer) = (std::mem::take(&mut self.tracked), self.files, self.writer);
         let (sender, results) = mpsc::channel();
         let (_, result) = run_both(
@@ -354,6 +361,9 @@ impl Capture<'_> {
         );
         let (memory_time, (snapshot, processes, threads_time, scan_time)) = (memory_time?, result?);
         let Snapshot { table, connections, listeners, relayed_keys, locks } = snapshot;
+        let root = tracked.get_tracee(&tree.processes[0])?;
+        let result = SystemVState::capture(tracer, root, &tree, program.get_launch()?.is_root_user);
+        let system_v = refusals.filter_result(&root.process, result)?.unwrap_or_default();
         add_observed_refusals(program, &refusals, |inode| {
             table.descriptions.contains_key(&DescriptionId::Socket(inode))
         });
@@ -376,6 +386,7 @@ impl Capture<'_> {
             connections,
             locks,
             features,
+            system_v,
             temporary_paths: files.temporary.lock().list_paths(),
             clocks: clocks.take_sample(),
         }))?;

@@ -22,6 +22,7 @@ mod stop;
 mod supervisor;
 mod survey;
 mod sys;
+mod system_v;
 mod threads;
 mod throttle;
 mod timers;

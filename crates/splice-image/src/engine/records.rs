@@ -22,6 +22,7 @@ use super::memory::layout::LayoutUpdate;
 use super::memory::ranges::Range;
 use super::process_state::{ProcessState, Registrations};
 use super::seccomp::observations::UsedFeatures;
+use super::system_v::SystemVState;
 use super::threads::state::ThreadState;
 use super::tree::TreeUpdate;
 use crate::events::EventSender;
@@ -85,6 +86,7 @@ pub struct FinalState {
     pub processes: Vec<(ProcessState, Vec<ThreadState>)>,
     pub connections: Vec<ConnectionState>,
     pub locks: Vec<FileLock>,
+    pub system_v: SystemVState,
     pub features: UsedFeatures,
     pub temporary_paths: Vec<(OsString, FileIdentity)>,
     pub clocks: ClockSample,

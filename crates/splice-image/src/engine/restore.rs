@@ -55,7 +55,8 @@ pub(crate) fn run_target(
     let result = result.and_then(|()| {
         input.report_progress();
         input.wait_for_activation(&restorer.as_ref().expect("it has staged").skeleton)?;
-        let restorer = restorer.take().expect("it has staged");
+        let mut restorer = restorer.take().expect("it has staged");
+        restorer.descriptors.socket_files.commit();
         remainder = Some((restorer.program, restorer.directory, restorer.files.temporary));
         restorer.skeleton.resume_all()
     });
@@ -121,9 +122,10 @@ impl RecordInput<'_> {
 struct Restorer {
     program: Arc<ProgramState>,
     skeleton: Skeleton,
+    /// It is dropped before the directories in which it has created socket files.
+    descriptors: DescriptorRestorer,
     files: FileResolver,
     directory: Option<DirectoryTarget>,
-    descriptors: DescriptorRestorer,
     identities: TableBuilder,
     clocks: ClockOffsets,
     xsave_length: usize,
@@ -161,6 +163,7 @@ impl Restorer {
         let directory = program.options.working_directory.as_ref();
         Ok(Self {
             directory: directory.map(|path| DirectoryTarget::open(&root, path)).transpose()?,
+            files: FileResolver::new(launch),
             program: Arc::new(program),
             skeleton,
             descriptors: DescriptorRestorer::default(),
@@ -168,7 +171,6 @@ impl Restorer {
             clocks: ClockOffsets::read(&root)?,
             xsave_length: get_extended_state(root.host_pid)?.len(),
             vdso: VdsoRedirection::plan(&host.vdso, &own_host.vdso)?,
-            files: FileResolver::new(root)?,
         })
     }
 
@@ -240,10 +242,14 @@ impl Restorer {
     fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
         let start = Instant::now();
         self.files.apply_attributes()?;
+        state.system_v.restore(&mut self.skeleton, self.program.get_launch()?.root.pid)?;
+        self.descriptors.socket_files.add_identities(&mut self.identities)?;
         self.directory.iter().for_each(|it| it.add_identities(&mut self.identities));
         let paths =
             self.files.temporary.publish_files(state.temporary_paths, &mut self.identities)?;
         self.program.get_launch()?.write_log.add_created_paths(paths.into_iter());
+        self.descriptors.socket_files.publish_files()?;
+        self.descriptors.restore_watches(&self.skeleton, &self.program, &self.files)?;
         self.descriptors.add_identities(&self.skeleton, &mut self.identities)?;
         let identities = self.identities.build();
         if identities.is_active() {

@@ -7,7 +7,9 @@ use anyhow::{Context, Result, ensure};
 use super::batch::Tracee;
 use super::files::FileCatalog;
 use super::last_pid::read_last_pid;
+use super::memory::layout::LayoutUpdate;
 use super::memory::pages::send_pages;
+use super::memory::ranges::Range;
 use super::memory::tracker::MemoryTracker;
 use super::parallel::map_in_parallel;
 use super::process_state::Registrations;
@@ -23,6 +25,8 @@ pub struct TrackedProcess {
     pub tracee: Tracee,
     memory: Mutex<MemoryTracker>,
     registrations: Mutex<Registrations>,
+    /// The result of [`TrackedTree::scan_ahead`].
+    unsent_changes: Mutex<Option<(LayoutUpdate, Vec<Range>)>>,
 }
 
 #[derive(Default)]
@@ -128,6 +132,14 @@ impl TrackedTree {
         })
     }
 
+    /// Finds the changes of the running program, which the next [`Self::send_memory`] then sends.
+    pub fn scan_ahead(&self, files: &FileCatalog) -> Result<()> {
+        for TrackedProcess { tracee, memory, unsent_changes, .. } in self.processes.values() {
+            *unsent_changes.lock() = memory.lock().scan_running(tracee, files)?;
+        }
+        Ok(())
+    }
+
     /// Sends the memory's changes. With `refusals`, the processes are stopped and the copy is exact.
     pub fn send_memory(
         &self,
@@ -137,12 +149,13 @@ impl TrackedTree {
     ) -> Result<()> {
         let results = map_in_parallel(
             &Vec::from_iter(&self.processes),
-            |&(&pid, TrackedProcess { tracee, memory, .. })| {
+            |&(&pid, TrackedProcess { tracee, memory, unsent_changes, .. })| {
                 let mut memory = memory.lock();
                 let changes = match refusals {
                     Some(refusals) => {
                         Some(memory.scan_stopped(&tracee.process, files, refusals)?)
                     }
+                    None if let Some(changes) = unsent_changes.lock().take() => Some(changes),
                     None => memory.scan_running(tracee, files)?,
                 };
                 let Some((update, dirty)) = changes else { return Ok(()) };
@@ -166,6 +179,11 @@ impl TrackedProcess {
         let tracee = Tracee::open(stopped.process.clone())?;
         tracee.map_control_area(tracer)?;
         let memory = MemoryTracker::create(tracer, &tracee)?.into();
-        Ok(Self { tracee, memory, registrations: Mutex::default() })
+        Ok(Self {
+            tracee,
+            memory,
+            registrations: Mutex::default(),
+            unsent_changes: Mutex::default(),
+        })
     }
 }

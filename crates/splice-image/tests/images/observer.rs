@@ -106,11 +106,12 @@ fn describe_process(directory: &str) -> Vec<String> {
     lines
 }
 
-/// Removes the inode from an epoll entry, and the index and the inode from a lock.
+/// Removes the inode from an epoll entry or a watch, and the index and the inode from a lock.
 fn remove_inode(field: &str) -> String {
-    let words = field
-        .split_whitespace()
-        .filter(|word| !word.starts_with("ino:") && word.matches(':').count() < 2);
+    let words = field.split_whitespace().filter(|word| {
+        !["ino:", "f_handle:"].iter().any(|it| word.starts_with(it))
+            && word.matches(':').count() < 2
+    });
     words.collect::<Vec<_>>().join(" ")
 }
 

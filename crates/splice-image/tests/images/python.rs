@@ -1,4 +1,4 @@
-//! A Python program that runs the cases of `cases.py` and `refusals.py`.
+//! A Python program that runs the cases of `cases.py`, `ipc_cases.py` and `refusals.py`.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +9,7 @@ use crate::{host::Host, observer::observe_program};
 pub const SOURCE: &str = concat!(
     include_str!("server.py"),
     include_str!("cases.py"),
+    include_str!("ipc_cases.py"),
     include_str!("refusals.py"),
     "serve(globals())"
 );

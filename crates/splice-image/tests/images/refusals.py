@@ -6,7 +6,6 @@ import os
 import signal
 import socket
 import struct
-import tempfile
 import time
 from collections.abc import Iterator
 
@@ -41,9 +40,20 @@ def refusal_of_netlink_socket() -> Refusal:
         yield "holds a NETLINK socket"
 
 
-def refusal_of_inotify_watch() -> Refusal:
-    assert libc.inotify_add_watch(libc.inotify_init(), b"/usr", 2) >= 0
-    yield "holds an inotify watch"
+def refusal_of_unread_inotify_event() -> Refusal:
+    assert libc.inotify_add_watch(libc.inotify_init(), b".", 0x100) >= 0
+    os.mkdir("new")
+    yield "holds an inotify instance with events that it has not read"
+
+
+def refusal_of_semaphore_with_undo() -> Refusal:
+    assert libc.semop(libc.semget(0, 1, 0o600), struct.pack("3h", 0, 1, 0x1000), 1) == 0
+    yield "called semop with SEM_UNDO"
+
+
+def refusal_of_large_system_v_segment() -> Refusal:
+    assert libc.shmget(0, 1 << 27, 0o600) >= 0
+    yield "bytes of System V shared memory"
 
 
 def refusal_of_terminal() -> Refusal:
@@ -63,14 +73,6 @@ def refusal_of_stopped_child() -> Refusal:
     os.kill(pid, signal.SIGSTOP)
     os.waitpid(pid, os.WUNTRACED)
     yield "is stopped by a signal"
-
-
-def refusal_of_unix_socket_in_host_directory() -> Refusal:
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        socket.create_server(f"{directory}/socket", family=socket.AF_UNIX),
-    ):
-        yield "/socket, outside the service's own directory"
 
 
 def refusal_of_descriptor_in_transit() -> Refusal:

@@ -85,6 +85,17 @@ def describe_process() -> str:
     lines.append(f"break {libc.syscall(12, 0) == libc.sbrk(0)}")
     with contextlib.suppress(OSError), open("/proc/loadavg") as file:
         lines.append(f"last pid {file.read().split()[-1]}")
+    # The keys, ids, modes, sizes, counts and owners, but neither pids nor times.
+    for name, columns in (
+        ("shm", (0, 1, 2, 3, 6, 7, 8)),
+        ("sem", range(6)),
+        ("msg", (*range(5), 7, 8)),
+    ):
+        with contextlib.suppress(OSError), open(f"/proc/sysvipc/{name}") as file:
+            lines += [f"{name} {[row.split()[index] for index in columns]}" for row in file]
+    mode = ctypes.c_int()
+    libc.syscall(239, ctypes.byref(mode), None, 0, None, 0)
+    lines.append(f"memory policy {mode.value}")
     for fd in range(3, 256):
         with contextlib.suppress(OSError):
             lines += [f"descriptor {fd} {line}" for line in describe_descriptor(fd)]

@@ -5,11 +5,18 @@ use splice_image::ImageError;
 use crate::{host::Fault, python::Python};
 
 /// Only a freeze finds these, because the survey of a running program duplicates no descriptor.
-const FREEZE_ONLY_REFUSALS: [&str; 2] =
-    ["refusal_of_unix_socket_in_host_directory", "refusal_of_descriptor_in_transit"];
+const FREEZE_ONLY_REFUSALS: [&str; 3] = [
+    "refusal_of_unread_inotify_event",
+    "refusal_of_large_system_v_segment",
+    "refusal_of_descriptor_in_transit",
+];
 
 /// The first move of a program with files patches its C library, so these start after such a move.
-const CASES_WITH_FILES: [&str; 4] = [
+const CASES_WITH_FILES: &[&str] = &[
+    "case_unix_sockets",
+    "case_named_unix_connections",
+    "case_inotify_watches",
+    "case_direct_io",
     "case_files_and_locks",
     "case_closed_and_in_memory_sqlite_databases",
     "case_file_identities",
@@ -78,7 +85,7 @@ pub fn check_refusal(name: &str) {
 
 pub fn all_causes_are_reported_at_once() {
     let mut python = Python::start();
-    let names = ["netlink_socket", "inotify_watch", "unlisted_prctl"];
+    let names = ["netlink_socket", "terminal", "unlisted_prctl"];
     let create_all = |host: &mut _, control| {
         names.map(|name| {
             crate::python::evaluate(host, control, &format!("next({name} := refusal_of_{name}())"))

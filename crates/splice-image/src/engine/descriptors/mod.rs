@@ -5,6 +5,7 @@
 
 pub mod detached;
 mod epoll;
+pub mod inotify;
 pub mod locks;
 pub mod options;
 mod pipes;
@@ -85,8 +86,7 @@ pub enum Object {
         mask: u64,
     },
     TimerFd(timerfd::TimerFd),
-    /// An inotify instance without watches.
-    Inotify,
+    Inotify(Vec<inotify::Watch>),
     PidFd {
         pid: i32,
     },

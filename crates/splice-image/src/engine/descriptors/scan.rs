@@ -18,7 +18,7 @@ use super::support::{Kind, StandardStreams, classify_descriptor};
 use super::tcp::{TcpInfo, scan_tcp_socket};
 use super::tcp_queues::ConnectionState;
 use super::unix::UnixDiagnostics;
-use super::{Description, Object, SignalOwner, pipes, timerfd, udp, unix};
+use super::{Description, Object, SignalOwner, inotify, pipes, timerfd, udp, unix};
 use crate::engine::batch::{Batch, Tracee, words};
 use crate::engine::files::FileCatalog;
 use crate::engine::parallel::map_in_parallel;
@@ -177,6 +177,9 @@ impl Scanner<'_> {
                     scanned.details = Details::Locks(read_locks(process, fd)?);
                     self.scan_object(shared, &scanned, &file, kind, status_flags)?
                 }
+                Kind::Inotify => {
+                    self.scan_object(shared, &scanned, &file, Kind::Inotify, status_flags)?
+                }
                 _ if self.relayed.is_none() => return Ok(None),
                 kind => self.scan_object(shared, &scanned, &file, kind, status_flags)?,
             },
@@ -212,7 +215,9 @@ impl Scanner<'_> {
         let read_information = || process.read_fields(&format!("fdinfo/{fd}"));
         Ok(match kind {
             Kind::Epoll => Object::Epoll,
-            Kind::Inotify => Object::Inotify,
+            Kind::Inotify => {
+                Object::Inotify(inotify::scan_watches(self, process, file, &read_information()?)?)
+            }
             Kind::EventFd => {
                 let information = read_information()?;
                 let count = information.parse_radix("eventfd-count", 16)?;
@@ -250,7 +255,7 @@ impl Scanner<'_> {
                     scanned,
                     file,
                     &shared.unix_diagnostics,
-                    &self.program.options,
+                    &shared.launch.write_log,
                 )?)
             }
             Kind::Socket => {

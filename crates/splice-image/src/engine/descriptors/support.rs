@@ -86,9 +86,7 @@ pub fn classify_descriptor(
         b"anon_inode:[signalfd]" => return Ok(Kind::SignalFd),
         b"anon_inode:[timerfd]" => return Ok(Kind::TimerFd),
         b"anon_inode:[pidfd]" => return Ok(Kind::PidFd),
-        b"anon_inode:inotify" if read_information()?.0.contains("\ninotify ") => {
-            "an inotify watch".into()
-        }
+
         b"anon_inode:inotify" => return Ok(Kind::Inotify),
         link if link.starts_with(b"/memfd:") && has_seals(&process.get_path(&name)) => {
             format!("{}, which allows sealing", path.display())
@@ -165,8 +163,7 @@ fn check_file(
         _ if class == PathClass::Host && information.find("lock").is_some() => {
             format!("a lock on {name}")
         }
-        // A transfer into pinned pages bypasses the write tracking.
-        _ if flags.contains(OFlags::DIRECT) => format!("{name} open with O_DIRECT"),
+
         // The offset is a cookie of this host's file system.
         _ if metadata.is_dir() && information.get("pos")? != "0" => {
             format!("the partly read directory {name}")

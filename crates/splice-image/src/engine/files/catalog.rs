@@ -108,13 +108,16 @@ impl<'a> FileCatalog<'a> {
         id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
     }
 
+    /// Returns a path that the file `identity` had in the last round, if it moves.
+    pub fn find_moved_path(&self, identity: FileIdentity) -> Option<PathBuf> {
+        let path = self.directory.lock().as_ref().and_then(|it| it.find_path(identity));
+        path.or_else(|| self.temporary.lock().find_path(identity))
+    }
+
     /// Finds a file that moves under another name than the one by which the program has opened it.
     fn add_renamed_file(&self, identity: FileIdentity) -> Result<Option<FileId>> {
-        let path = self.directory.lock().as_ref().and_then(|it| it.find_path(identity));
-        match path.or_else(|| self.temporary.lock().find_path(identity)) {
-            Some(path) => self.add_moved_file(&path, identity.1),
-            None => Ok(None),
-        }
+        self.find_moved_path(identity)
+            .map_or(Ok(None), |path| self.add_moved_file(&path, identity.1))
     }
 
     /// `sem_open`, for example, maps a file, links it, and removes its first name.

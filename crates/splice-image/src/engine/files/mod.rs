@@ -10,6 +10,7 @@ mod hashes;
 mod paths;
 mod resolver;
 mod root;
+mod scratch;
 mod shared_memory;
 mod temporary;
 mod write_log;
@@ -28,6 +29,7 @@ pub use self::hashes::HashCache;
 pub use self::paths::PathClass;
 pub use self::resolver::FileResolver;
 pub use self::root::RootDirectory;
+pub use self::scratch::ScratchDirectory;
 pub use self::temporary::{TemporaryRecord, TemporarySource, TemporaryTarget};
 pub use self::write_log::{Operation, WriteLog};
 

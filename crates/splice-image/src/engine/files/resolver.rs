@@ -19,6 +19,7 @@ use crate::Cause;
 use crate::engine::descriptors::reopen_descriptor;
 use crate::engine::host::HostDifferences;
 use crate::engine::process::Process;
+use crate::engine::program::Launch;
 
 const MAX_MEMFD_NAME_BYTES: usize = 249;
 
@@ -41,13 +42,13 @@ pub struct FileResolver {
 }
 
 impl FileResolver {
-    pub fn new(root: Arc<Process>) -> Result<Self> {
-        Ok(Self {
-            temporary: TemporaryTarget::open(&root)?,
-            root,
+    pub fn new(launch: &Launch) -> Self {
+        Self {
+            root: launch.root.clone(),
             files: Vec::new(),
+            temporary: TemporaryTarget::new(launch.write_log.clone()),
             differences: HostDifferences::default(),
-        })
+        }
     }
 
     pub fn add_file(&mut self, reference: FileReference, hashes: &HashCache) -> Result<()> {

@@ -5,24 +5,25 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File};
-use std::hash::{BuildHasher, RandomState};
+use std::fs::{self, File};
+
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use splice_mirror::{MirrorRecord, MirrorSource, MirrorTarget};
 
 use super::directory::{convert_mirror_error, describe_changed_file};
 use super::paths::is_runtime_cache;
+use super::scratch::{ScratchDirectory, remove_leftovers};
 use super::{RootDirectory, WriteLog};
 use crate::Cause;
 use crate::engine::identities::{FileIdentity, TableBuilder, get_identity};
-use crate::engine::process::Process;
+
 use crate::engine::records::{Record, RecordWriter};
 
 #[derive(Serialize, Deserialize)]
@@ -48,8 +49,9 @@ pub struct TemporarySource {
 
 struct SourceDirectory {
     path: PathBuf,
-    /// As the engine names it.
+    /// As the engine names it. It is in `scratch`.
     marker_path: PathBuf,
+    scratch: ScratchDirectory,
     mirror: MirrorSource,
 }
 
@@ -76,7 +78,7 @@ impl TemporarySource {
         }
         for path in selections.keys() {
             if !self.directories.iter().any(|directory| directory.path == **path) {
-                self.directories.push(SourceDirectory::open(self.log.get_root(), path, writer)?);
+                self.directories.push(SourceDirectory::open(&self.log, path, writer)?);
             }
         }
         for (index, SourceDirectory { path, mirror, .. }) in self.directories.iter_mut().enumerate()
@@ -103,7 +105,12 @@ impl TemporarySource {
         self.directories.iter().find_map(|it| Some(it.path.join(it.mirror.find_path(identity)?)))
     }
 
+    /// Call this in the freeze. If the sidecar is killed from now on, the files refuse no move back.
     pub fn list_paths(&self) -> Vec<(OsString, FileIdentity)> {
+        for directory in self.directories.iter().filter(|it| it.marker_path.exists()) {
+            let paths = self.list_paths_in(directory).map(|path| (path.clone(), path.clone()));
+            let _ = directory.scratch.list_copies(paths);
+        }
         let root = self.log.get_root();
         let add_identity =
             |path: &PathBuf| Some((path.into(), get_identity(&root.find_metadata(path)?)));
@@ -112,34 +119,40 @@ impl TemporarySource {
 
     /// Removes the files after the release, unless the target has the same directory.
     pub fn remove_files(&mut self) {
-        let is_copied = |path: &&PathBuf| {
-            let directory = self.log.get_options().find_temporary_directory(path);
-            self.directories.iter().any(|it| Some(&it.path) == directory && it.marker_path.exists())
-        };
-        let paths = self.paths.iter().filter(is_copied);
-        remove_entries(paths.map(|path| self.log.get_root().translate_path(path)));
+        for directory in self.directories.iter().filter(|it| it.marker_path.exists()) {
+            remove_entries(
+                self.list_paths_in(directory).map(|it| self.log.get_root().translate_path(it)),
+            );
+        }
         // The caller's process may exit as soon as the program has been killed.
         self.directories.clear();
+    }
+
+    fn list_paths_in(
+        &self,
+        directory: &SourceDirectory,
+    ) -> impl DoubleEndedIterator<Item = &PathBuf> {
+        let options = self.log.get_options();
+        self.paths
+            .iter()
+            .filter(|path| options.find_temporary_directory(path) == Some(&directory.path))
     }
 }
 
 impl SourceDirectory {
-    fn open(root: &RootDirectory, path: &Path, writer: &RecordWriter) -> Result<Self> {
-        let marker_name = format!(".splice-move-{:016x}", RandomState::new().hash_one(path));
-        let own_path = root.translate_path(path);
-        let marker_path = own_path.join(&marker_name);
-        File::create_new(&marker_path)
-            .with_context(|| format!("create a file in {}", path.display()))?;
-        let directory =
-            Self { path: path.into(), marker_path, mirror: MirrorSource::new(own_path) };
+    fn open(log: &Arc<WriteLog>, path: &Path, writer: &RecordWriter) -> Result<Self> {
+        let root = log.get_root();
+        remove_leftovers(root, path);
+        // The error is not a refusal by the target.
+        let scratch = ScratchDirectory::create(log, path)
+            .map_err(|_| anyhow!("cannot create a directory in {}", path.display()))?;
+        let marker_name = format!("{}/marker", scratch.path.strip_prefix(path)?.display());
+        let marker_path = root.translate_path(&path.join(&marker_name));
+        File::create_new(&marker_path)?;
+        let mirror = MirrorSource::new(root.translate_path(path));
+        let directory = Self { path: path.into(), marker_path, scratch, mirror };
         let record = TemporaryRecord::Directory { path: path.into(), marker_name };
         writer.send(&Record::Temporary(record)).map(|()| directory)
-    }
-}
-
-impl Drop for SourceDirectory {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.marker_path);
     }
 }
 
@@ -151,8 +164,7 @@ pub struct TemporaryTarget {
     published_paths: Vec<PathBuf>,
     /// The files that the program has open or mapped, or had during this move.
     used_paths: HashSet<PathBuf>,
-    /// It is dropped last, because the other fields have paths below it.
-    root: RootDirectory,
+    log: Arc<WriteLog>,
 }
 
 struct StagingDirectory {
@@ -162,17 +174,20 @@ struct StagingDirectory {
     staging_path: PathBuf,
     /// `None` once the files are complete.
     mirror: Option<MirrorTarget>,
+    /// The files that a killed move has left in `path`.
+    abandoned_paths: Vec<PathBuf>,
+    /// It contains `staging_path`.
+    scratch: ScratchDirectory,
 }
 
 impl TemporaryTarget {
-    pub fn open(process: &Process) -> io::Result<Self> {
-        let root = RootDirectory::open(process)?;
-        Ok(Self {
+    pub fn new(log: Arc<WriteLog>) -> Self {
+        Self {
             directories: Vec::new(),
             published_paths: Vec::new(),
             used_paths: HashSet::new(),
-            root,
-        })
+            log,
+        }
     }
 
     pub fn apply_record(&mut self, record: TemporaryRecord) -> Result<()> {
@@ -207,15 +222,24 @@ impl TemporaryTarget {
         paths: Vec<(OsString, FileIdentity)>,
         identities: &mut TableBuilder,
     ) -> Result<Vec<PathBuf>> {
-        let mut foreign_paths = HashSet::new();
+        let (root, mut foreign_paths) = (self.log.get_root(), HashSet::new());
         for directory in self.directories.iter_mut().flatten() {
             directory.mirror.take().map(MirrorTarget::commit).transpose()?;
-            let mut pending = list_entries(&self.root, &directory.staging_path)?;
+            let relative_paths =
+                paths.iter().filter_map(|it| Path::new(&it.0).strip_prefix(&directory.path).ok());
+            directory.scratch.list_copies(
+                relative_paths.map(|it| (directory.staging_path.join(it), directory.path.join(it))),
+            )?;
+            let mut pending = list_entries(root, &directory.staging_path)?;
             while let Some(staged_path) = pending.pop() {
                 let path = directory.path.join(staged_path.strip_prefix(&directory.staging_path)?);
-                let [from, to] = [&staged_path, &path].map(|it| self.root.translate_path(it));
-                let is_directory =
-                    |path| self.root.find_metadata(path).is_some_and(|it| it.is_dir());
+                let [from, to] = [&staged_path, &path].map(|it| root.translate_path(it));
+                let is_directory = |path| root.find_metadata(path).is_some_and(|it| it.is_dir());
+                if directory.abandoned_paths.contains(&path) {
+                    let mut aside = to.clone().into_os_string();
+                    aside.push(directory.scratch.path.file_name().unwrap_or_default());
+                    let _ = renameat_with(CWD, &to, CWD, aside, RenameFlags::NOREPLACE);
+                }
                 let cause = match renameat_with(CWD, &from, CWD, &to, RenameFlags::NOREPLACE) {
                     Ok(()) => {
                         self.published_paths.extend(list_tree(to));
@@ -228,7 +252,7 @@ impl TemporaryTarget {
                     && is_directory(&path)
                     && !self.used_paths.contains(&path)
                 {
-                    pending.extend(list_entries(&self.root, &staged_path)?);
+                    pending.extend(list_entries(root, &staged_path)?);
                 } else if !is_runtime_cache(&path) {
                     return Err(Cause::IncompatibleTarget(cause).into());
                 }
@@ -238,7 +262,7 @@ impl TemporaryTarget {
         let mut own_paths = Vec::new();
         for (path, source) in paths.into_iter().map(|(path, source)| (PathBuf::from(path), source))
         {
-            if let Some(own) = self.root.find_metadata(&path).as_ref().map(get_identity) {
+            if let Some(own) = root.find_metadata(&path).as_ref().map(get_identity) {
                 identities.add_device(own, source);
                 identities.add_copy(own, source);
             }
@@ -257,28 +281,32 @@ impl TemporaryTarget {
         path: &Path,
         marker_name: &str,
     ) -> Result<Option<StagingDirectory>> {
+        let root = self.log.get_root();
         let refuse = |error| {
             Cause::IncompatibleTarget(format!("cannot write to {}: {error}", path.display()))
         };
-        match fs::remove_file(self.root.translate_path(&path.join(marker_name))) {
+        match fs::remove_file(root.translate_path(&path.join(marker_name))) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => return Ok(result.map(|()| None).map_err(refuse)?),
         }
-        let staging_path = path.join(format!("{marker_name}-staged"));
-        let own_path = self.root.translate_path(&staging_path);
-        DirBuilder::new().mode(0o700).create(&own_path).map_err(refuse)?;
-        let mirror = Some(MirrorTarget::new(own_path));
-        Ok(Some(StagingDirectory { path: path.into(), staging_path, mirror }))
+        let abandoned_paths = remove_leftovers(root, path);
+        let scratch = ScratchDirectory::create(&self.log, path)?;
+        let staging_path = scratch.path.join("staged");
+        fs::create_dir(root.translate_path(&staging_path)).map_err(refuse)?;
+        let mirror = Some(MirrorTarget::new(root.translate_path(&staging_path)));
+        Ok(Some(StagingDirectory {
+            path: path.into(),
+            staging_path,
+            mirror,
+            abandoned_paths,
+            scratch,
+        }))
     }
 }
 
 impl Drop for TemporaryTarget {
     fn drop(&mut self) {
         remove_entries(self.published_paths.drain(..));
-        for StagingDirectory { staging_path, mirror, .. } in self.directories.drain(..).flatten() {
-            drop(mirror);
-            let _ = fs::remove_dir_all(self.root.translate_path(&staging_path));
-        }
     }
 }
 

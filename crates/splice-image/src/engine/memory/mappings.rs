@@ -83,7 +83,9 @@ impl MapsEntry<'_> {
             }
             b"" | b"[heap]" | b"[stack]" => return Ok(MappingKind::Anonymous),
             b"/dev/zero" if !is_shared => return Ok(MappingKind::Anonymous),
-            _ if name.starts_with(b"/SYSV") => "System V shared memory".into(),
+            _ if name.starts_with(b"/SYSV") => {
+                "System V shared memory that it has locked or advised".into()
+            }
             _ if !name.starts_with(b"/") => path.to_string(),
             _ if is_shared && is_deleted(self.path) => return Ok(MappingKind::SharedMemory),
             // Programs reset such a mapping to its file, whose content is out of reach. The name of
@@ -103,6 +105,13 @@ impl MapsEntry<'_> {
         let (major, minor) = str::from_utf8(self.device).ok()?.split_once(':')?;
         let [major, minor] = [major, minor].map(|text| u32::from_str_radix(text, 16).ok());
         Some((rustix::fs::makedev(major?, minor?), self.inode))
+    }
+
+    /// Whether it maps a System V segment as `shmat` does. Its inode is then the segment's id.
+    pub fn is_plain_segment(&self) -> bool {
+        self.path.as_os_str().as_bytes().starts_with(b"/SYSV")
+            && self.unknown_flag.is_none()
+            && (self.flags - MappingFlags::MAY_WRITE) == MappingFlags::SHARED
     }
 
     pub fn is_shared(&self) -> bool {
@@ -127,9 +136,16 @@ impl MapsEntry<'_> {
     }
 }
 
-/// Returns the program's mappings in ascending order, without the control area and the table of
-/// file identities.
+/// Returns the program's mappings in ascending order, without the control area, the table of file
+/// identities, and the System V segments, which are restored by other means.
 pub fn parse_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
+    let mut entries = parse_all_mappings(text)?;
+    entries.retain(|entry| !entry.is_plain_segment());
+    Ok(entries)
+}
+
+/// Like [`parse_mappings`], but with the System V segments.
+pub fn parse_all_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
     let mut entries: Vec<MapsEntry> = Vec::new();
     for line in text.split(|byte| *byte == b'\n') {
         if matches!(line.first(), Some(b'0'..=b'9' | b'a'..=b'f')) {

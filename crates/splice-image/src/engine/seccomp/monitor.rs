@@ -12,7 +12,8 @@ use syscalls::Sysno;
 use super::cross_mount::{is_linking_call, repeat_on_host};
 use super::filter::AUDIT_ARCH_X86_64;
 use super::observations::Observations;
-use super::writes::{is_writing_call, record_writing_call};
+use super::writes::{CWD, CallDecoder, is_writing_call, record_writing_call};
+use crate::engine::descriptors::inotify::WatchedPaths;
 use crate::engine::identities::{IDENTITY_CALLS, IdentityTable, translate_result};
 use crate::engine::program::Launch;
 use crate::engine::sys::ptrace::{
@@ -25,6 +26,7 @@ use crate::engine::tracer::Stop;
 pub struct Monitor {
     pub launch: OnceLock<Launch>,
     pub observations: Mutex<Observations>,
+    pub watched_paths: Mutex<WatchedPaths>,
     /// It is set before a restored program runs.
     pub identities: OnceLock<IdentityTable>,
     /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
@@ -58,7 +60,15 @@ impl Monitor {
         let call = Sysno::new(data.nr as usize).filter(|_| data.arch == AUDIT_ARCH_X86_64);
         match (call, self.launch.get()) {
             (Some(call), _) if IDENTITY_CALLS.contains(&call) => {}
+            (Some(Sysno::inotify_add_watch), Some(launch)) => {
+                let decoder = CallDecoder { log: &launch.write_log, host_tid: tid as u32 };
+                let should_follow = data.args[2] as u32 & libc::IN_DONT_FOLLOW == 0;
+                if let Ok(path) = decoder.resolve_path(CWD, data.args[1], should_follow) {
+                    self.watched_paths.lock().add_path(launch.write_log.get_root(), path);
+                }
+            }
             (Some(call), Some(launch)) if is_writing_call(call) => {
+                self.observations.lock().record_open_flags(tid as u32, call, data.args);
                 record_writing_call(&launch.write_log, tid as u32, call, data.args)
             }
             _ => self.observations.lock().record_call(tid as u32, &data),

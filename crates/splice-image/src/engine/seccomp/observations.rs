@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 
 use serde::{Deserialize, Serialize};
 use syscalls::Sysno;
+use zerocopy::IntoBytes;
 
 use super::filter::AUDIT_ARCH_X86_64;
 use super::rules::{self, get_operation_index};
@@ -13,10 +14,14 @@ use super::rules::{self, get_operation_index};
 use crate::engine::descriptors::options::{OCCASIONAL_OPTIONS, OptionName};
 use crate::engine::descriptors::support::get_socket_protocol;
 
+use crate::engine::process::ThreadMemory;
 use crate::{Cause, Refusal};
 
 /// Bounds the memory that a program can make the monitor use.
 const MAX_REFUSALS: usize = 64;
+/// The kernel rejects a call with more.
+const MAX_SEMAPHORE_OPERATION_COUNT: usize = 1 << 16;
+const SEM_UNDO: u16 = 0x1000;
 
 /// The optional state that the program has used, and that a scan therefore has to read.
 /// It travels with the image.
@@ -25,6 +30,8 @@ pub struct UsedFeatures {
     pub socket_options: BTreeSet<OptionName>,
     /// Whether it has set a receiver of `SIGIO` or `SIGURG`.
     pub has_signal_owners: bool,
+    /// Whether it has used `O_DIRECT`, with which a device writes to its memory.
+    pub has_direct_io: bool,
 }
 
 #[derive(Default)]
@@ -49,6 +56,19 @@ impl Observations {
             Some(Sysno::setsockopt) => {
                 return self.record_option(tid, data.args[0], (second, third));
             }
+            Some(Sysno::fcntl) if second == libc::F_SETFL => {
+                return self.features.has_direct_io = true;
+            }
+            Some(Sysno::semop | Sysno::semtimedop) => {
+                // Each `struct sembuf` ends in its flags.
+                let mut operations =
+                    vec![[0u16; 3]; (third as usize).min(MAX_SEMAPHORE_OPERATION_COUNT)];
+                let _ = ThreadMemory(tid as i32).read(data.args[1], operations.as_mut_bytes());
+                if operations.iter().all(|it| it[2] & SEM_UNDO == 0) {
+                    return;
+                }
+                "semop with SEM_UNDO".into()
+            }
             Some(Sysno::ioctl) => return self.features.has_signal_owners = true,
             Some(Sysno::fcntl)
                 if [libc::F_SETOWN, rules::F_SETOWN_EX, rules::F_SETSIG].contains(&second) =>
@@ -62,6 +82,19 @@ impl Observations {
             None => format!("system call {}", data.nr),
         };
         self.add_refusal(tid, Cause::SystemCall(description));
+    }
+
+    pub fn record_open_flags(&mut self, tid: u32, call: Sysno, arguments: [u64; 6]) {
+        let mut flags = 0;
+        match call {
+            Sysno::open => flags = arguments[1],
+            Sysno::openat => flags = arguments[2],
+            Sysno::openat2 => {
+                drop(ThreadMemory(tid as i32).read(arguments[2], flags.as_mut_bytes()))
+            }
+            _ => {}
+        }
+        self.features.has_direct_io |= flags as i32 & libc::O_DIRECT != 0;
     }
 
     fn record_option(&mut self, tid: u32, fd: u64, option: OptionName) {

@@ -39,11 +39,11 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     close_range, dup, dup2, dup3, pipe, pipe2, sendfile, splice, tee, vmsplice, copy_file_range,
     poll, ppoll, select, pselect6, epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait,
     epoll_pwait2, eventfd, eventfd2, signalfd, signalfd4, timerfd_create, timerfd_settime,
-    timerfd_gettime, inotify_init, inotify_init1, inotify_add_watch, inotify_rm_watch,
+    timerfd_gettime, inotify_init, inotify_init1,  inotify_rm_watch,
     fanotify_init, fanotify_mark, memfd_create, memfd_secret, pidfd_open, pidfd_getfd,
     perf_event_open, flock, landlock_create_ruleset, landlock_add_rule,
     // Sockets.
-    socketpair, bind, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
+    socketpair, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
     getsockopt, sendto, recvfrom, sendmsg, recvmsg, sendmmsg, recvmmsg,
     // Reading the file system.
     stat, fstat, lstat, newfstatat, statx, statfs, fstatfs, ustat, access, faccessat, faccessat2,
@@ -54,8 +54,10 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     ftruncate, fallocate,
     // Memory. The scan refuses unknown mapping flags.
     mmap, munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
-    pkey_alloc, pkey_free, pkey_mprotect, membarrier, get_mempolicy, move_pages, process_vm_readv,
+    pkey_alloc, pkey_free, pkey_mprotect, membarrier, get_mempolicy, set_mempolicy, move_pages, process_vm_readv,
     process_vm_writev,
+    // System V IPC. `semop` is reported, because its flags are in memory.
+    shmget, shmat, shmdt, shmctl, semget, semctl, msgget, msgsnd, msgrcv, msgctl,
     // Processes and threads.
     fork, vfork, execve, execveat, exit, exit_group, wait4, waitid, getpid, gettid, getppid,
     getpgid, getpgrp, setpgid, getsid, setsid, set_tid_address, set_robust_list, get_robust_list,
@@ -100,7 +102,7 @@ pub fn list_call_rules() -> Vec<CallRules> {
         build_open_rules(openat, 2),
         build_open_rules(open, 1),
         build_setsockopt_rules(),
-        build_value_rules(fcntl, 1, Action::Allow, &[(&list_reported_commands(), Action::Report)]),
+        build_fcntl_rules(),
         build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Report)]),
         build_socket_rules(),
         build_madvise_rules(),
@@ -109,12 +111,6 @@ pub fn list_call_rules() -> Vec<CallRules> {
         build_arch_prctl_rules(),
         // Without `MCL_FUTURE`, it only sets flags of mappings.
         build_value_rules(mlockall, 0, Action::Report, &[(&[libc::MCL_CURRENT], Action::Allow)]),
-        build_value_rules(
-            set_mempolicy,
-            0,
-            Action::Report,
-            &[(&[libc::MPOL_DEFAULT], Action::Allow)],
-        ),
         build_value_rules(mbind, 2, Action::Report, &[(&[libc::MPOL_DEFAULT], Action::Allow)]),
     ];
     let denial = Action::Deny(libc::ENOSYS);
@@ -149,12 +145,18 @@ fn build_value_rules(
 }
 
 fn build_open_rules(call: Sysno, argument_index: u32) -> CallRules {
-    let is_read_only = Condition { argument_index, mask: WRITE_FLAGS as u32, value: 0 };
+    let is_read_only =
+        Condition { argument_index, mask: (WRITE_FLAGS | libc::O_DIRECT) as u32, value: 0 };
     CallRules { call, cases: vec![(vec![is_read_only], Action::Allow)], default: Action::Report }
 }
 
-fn list_reported_commands() -> [i32; 5] {
-    [libc::F_SETOWN, F_SETOWN_EX, F_SETSIG, libc::F_SETLEASE, libc::F_NOTIFY]
+fn build_fcntl_rules() -> CallRules {
+    let reported = [libc::F_SETOWN, F_SETOWN_EX, F_SETSIG, libc::F_SETLEASE, libc::F_NOTIFY];
+    let mut rules = build_value_rules(fcntl, 1, Action::Allow, &[(&reported, Action::Report)]);
+    let is_direct =
+        Condition { argument_index: 2, mask: libc::O_DIRECT as u32, value: libc::O_DIRECT as u32 };
+    rules.cases.push((vec![require_value(1, libc::F_SETFL), is_direct], Action::Report));
+    rules
 }
 
 /// Go probes for MPTCP. Its sockets, and those of SMC, would pass for TCP in a scan.

@@ -20,7 +20,7 @@ const WRITING_CALLS: &[Sysno] = &[
     openat2, creat, truncate, rename, renameat, renameat2, mkdir, mkdirat, rmdir, link, linkat,
     unlink, unlinkat, symlink, symlinkat, mknod, mknodat, chmod, fchmod, fchmodat, fchmodat2, chown,
     fchown, lchown, fchownat, utime, utimes, futimesat, utimensat, setxattr, lsetxattr, fsetxattr,
-    setxattrat, removexattr, lremovexattr, fremovexattr, removexattrat,
+    setxattrat, removexattr, lremovexattr, fremovexattr, removexattrat, bind,
 ];
 
 /// The directory descriptor of a call that takes none.
@@ -55,6 +55,7 @@ impl CallDecoder<'_> {
             openat => self.record_open(first, second, third as i32),
             creat => self.record_open(CWD, first, libc::O_WRONLY | libc::O_CREAT),
             openat2 => self.record_openat2(first, second, third),
+            bind => self.record_bind(second, third as u32 as usize),
             mkdir | mknod => self.record_path(Create, CWD, first, false),
             mkdirat | mknodat => self.record_path(Create, first, second, false),
             symlink => self.record_path(Create, CWD, second, false),
@@ -103,6 +104,22 @@ impl CallDecoder<'_> {
         self.record_path(operation, directory_fd, address, should_follow)
     }
 
+    /// A Unix socket with a path creates a file.
+    fn record_bind(&self, address: u64, length: usize) -> io::Result<()> {
+        let mut buffer = vec![0; length.min(size_of::<libc::sockaddr_un>())];
+        match self.read_memory(address, &mut buffer).map(|()| buffer.split_first_chunk()) {
+            Ok(Some((family, name @ [1..=u8::MAX, ..])))
+                if i32::from(u16::from_ne_bytes(*family)) == libc::AF_UNIX =>
+            {
+                let path = self.resolve_text(CWD, &convert_path(name), false)?;
+                self.log.record_operation(Operation::Create, &path);
+                Ok(())
+            }
+            // The scan refuses the socket of a process whose memory is out of reach.
+            _ => Ok(()),
+        }
+    }
+
     fn record_openat2(&self, directory_fd: u64, address: u64, how_address: u64) -> io::Result<()> {
         // The fields of `struct open_how`.
         let mut fields = [[0; 8]; 3];
@@ -145,10 +162,19 @@ impl CallDecoder<'_> {
         should_follow: bool,
     ) -> io::Result<PathBuf> {
         let path = if address == 0 { PathBuf::new() } else { self.read_path(address)? };
+        self.resolve_text(directory_fd, &path, should_follow)
+    }
+
+    fn resolve_text(
+        &self,
+        directory_fd: u64,
+        path: &Path,
+        should_follow: bool,
+    ) -> io::Result<PathBuf> {
         let (link_name, relative_path) = match (path.strip_prefix("/"), directory_fd as i32) {
             (Ok(relative_path), _) => ("root".into(), relative_path),
-            (_, libc::AT_FDCWD) => ("cwd".into(), &*path),
-            (_, fd) => (format!("fd/{fd}"), &*path),
+            (_, libc::AT_FDCWD) => ("cwd".into(), path),
+            (_, fd) => (format!("fd/{fd}"), path),
         };
         let link_path = format!("/proc/{}/{link_name}", self.host_tid);
         let base = std::fs::read_link(&link_path)?;
@@ -175,11 +201,15 @@ impl CallDecoder<'_> {
         if !buffer[..first_length].contains(&0) {
             self.read_memory(address + first_length as u64, &mut buffer[first_length..])?;
         }
-        let bytes = buffer.split(|byte| *byte == 0).next().unwrap_or_default();
-        Ok(Path::new(OsStr::from_bytes(bytes)).into())
+        Ok(convert_path(&buffer))
     }
 
     fn read_memory(&self, address: u64, buffer: &mut [u8]) -> io::Result<()> {
         ThreadMemory(self.host_tid as i32).read(address, buffer)
     }
+}
+
+/// `bytes` end at their first zero.
+fn convert_path(bytes: &[u8]) -> PathBuf {
+    OsStr::from_bytes(bytes.split(|byte| *byte == 0).next().unwrap_or_default()).into()
 }

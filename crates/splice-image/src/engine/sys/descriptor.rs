@@ -147,3 +147,13 @@ pub fn create_signalfd(mask: u64) -> io::Result<OwnedFd> {
         Ok(OwnedFd::from_raw_fd(check_result(fd)? as RawFd))
     }
 }
+
+/// Makes the next new watch of the inotify instance `fd` get the number `descriptor`, if it is free.
+pub fn set_next_watch_descriptor(fd: &OwnedFd, descriptor: i32) -> io::Result<()> {
+    const INOTIFY_IOC_SETNEXTWD: u64 = 0x4004_4900;
+    // SAFETY: the request takes no pointer.
+    check_result(unsafe {
+        libc::ioctl(fd.as_raw_fd(), INOTIFY_IOC_SETNEXTWD as _, descriptor as u64)
+    })
+    .map(drop)
+}

@@ -83,6 +83,8 @@ fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
         Some(epoll_wait | epoll_pwait) => (arguments[3] as i32) < 0,
         Some(epoll_pwait2) => arguments[3] == 0,
         Some(rt_sigtimedwait) => arguments[2] == 0,
+        Some(semtimedop) => arguments[3] == 0,
+        Some(semop) => true,
         Some(read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4) => true,
         Some(write | writev | sendto | sendmsg | sendmmsg | sendfile | connect) => true,
         _ => false,

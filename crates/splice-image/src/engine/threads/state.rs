@@ -12,6 +12,9 @@ use crate::engine::program::Launch;
 use crate::engine::stop::StoppedThread;
 use crate::engine::sys::ptrace::{self, Registers, RseqRegistration, SignalInfo};
 
+const NODE_COUNT: u64 = 1024;
+type NodeMask = [u64; NODE_COUNT as usize / 64];
+
 #[derive(Serialize, Deserialize)]
 pub struct ThreadState {
     /// The id in the program's namespace.
@@ -32,6 +35,8 @@ pub struct ThreadState {
     personality: i64,
     parent_death_signal: i32,
     timer_slack_ns: i64,
+    /// The mode and the nodes of `set_mempolicy`.
+    memory_policy: (i32, NodeMask),
     scheduling: Scheduling,
     credentials: Credentials,
 }
@@ -61,6 +66,11 @@ impl ThreadState {
         batch.push(Sysno::prctl, words![libc::PR_GET_TID_ADDRESS, clear_tid.address]);
         batch.push(Sysno::prctl, words![libc::PR_GET_NAME, name.address]);
         batch.push(Sysno::prctl, words![libc::PR_GET_PDEATHSIG, death_signal.address]);
+        let (policy_mode, policy_nodes) = (batch.reserve::<i32>(), batch.reserve::<NodeMask>());
+        batch.push_fallible(
+            Sysno::get_mempolicy,
+            [policy_mode.address, policy_nodes.address, NODE_COUNT],
+        );
         let tid_call = batch.push(Sysno::gettid, []);
         let personality_call = batch.push(Sysno::personality, words![u32::MAX]);
         let slack_call = batch.push(Sysno::prctl, words![libc::PR_GET_TIMERSLACK]);
@@ -81,6 +91,7 @@ impl ThreadState {
                 personality: results.get(personality_call),
                 parent_death_signal: results.load(death_signal),
                 timer_slack_ns: results.get(slack_call),
+                memory_policy: (results.load(policy_mode), results.load(policy_nodes)),
                 scheduling,
                 credentials: read_credentials(results)?,
             })
@@ -102,6 +113,11 @@ impl ThreadState {
         batch.push(Sysno::prctl, words![libc::PR_SET_NAME, name]);
         batch.push(Sysno::prctl, words![libc::PR_SET_PDEATHSIG, self.parent_death_signal]);
         batch.push(Sysno::prctl, words![libc::PR_SET_TIMERSLACK, self.timer_slack_ns]);
+        if let (mode @ 1.., nodes) = self.memory_policy {
+            // It only decides where new pages are, so a target without these nodes has its default.
+            let nodes = batch.store(&nodes);
+            batch.push_fallible(Sysno::set_mempolicy, words![mode, nodes, NODE_COUNT + 1]);
+        }
         if self.rseq.address != 0 {
             batch.push(
                 Sysno::rseq,

@@ -13,10 +13,12 @@ use rustix::event::{EventfdFlags, epoll};
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, inotify};
 use syscalls::Sysno;
 
+use super::inotify::restore_watches;
 use super::options::apply_options;
 use super::pipes::PipeBuilder;
 use super::table::{Table, TableUpdate};
 use super::tcp::{create_connected, create_unconnected, reset_connection, start_connecting};
+use super::unix::SocketFiles;
 use super::{Description, DescriptionId, Object, Slot, SlotKey, TcpPeer, reopen_descriptor, unix};
 use crate::engine::batch::{Batch, words};
 use crate::engine::files::FileResolver;
@@ -45,6 +47,7 @@ pub struct DescriptorRestorer {
     relay_sockets: BTreeMap<DescriptionId, (ConnectionKey, RawFd)>,
     /// The ends that the source had closed, until their last bytes are written.
     closed_peers: BTreeMap<DescriptionId, OwnedFd>,
+    pub socket_files: SocketFiles,
 }
 
 /// The objects of one update whose parts belong to several descriptions.
@@ -93,6 +96,22 @@ impl DescriptorRestorer {
                     0 => builder.add_copy(get_identity(&metadata), identity),
                     _ => builder.add_equivalent(get_identity(&metadata), identity),
                 }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn restore_watches(
+        &self,
+        skeleton: &Skeleton,
+        program: &ProgramState,
+        files: &FileResolver,
+    ) -> Result<()> {
+        let (root, paths) =
+            (&program.get_launch()?.root, &mut program.monitor.watched_paths.lock());
+        for (id, description) in &self.table.descriptions {
+            if let Object::Inotify(watches) = &description.object {
+                restore_watches(&self.duplicate(skeleton, *id)?, watches, root, files, paths)?;
             }
         }
         Ok(())
@@ -171,7 +190,7 @@ impl DescriptorRestorer {
 
     /// Creates listeners, whose `bind` would conflict with their connections, and Unix sockets.
     fn create_first_objects(
-        &self,
+        &mut self,
         skeleton: &mut Skeleton,
         context: &RestoreContext,
         ids: &[DescriptionId],
@@ -196,7 +215,14 @@ impl DescriptorRestorer {
             }
         }
         let (tracer, root) = skeleton.split_mut(context.program.get_launch()?.root.pid)?;
-        pending.created.extend(unix::create_sockets(tracer, &root.tracee, &unix_sockets)?);
+        let log = &context.program.get_launch()?.write_log;
+        pending.created.extend(unix::create_sockets(
+            tracer,
+            &root.tracee,
+            log,
+            &unix_sockets,
+            &mut self.socket_files,
+        )?);
         Ok(pending)
     }
 
@@ -290,7 +316,7 @@ impl DescriptorRestorer {
                 file
             }
             Object::Epoll => epoll::create(epoll::CreateFlags::CLOEXEC)?,
-            Object::Inotify => inotify::init(inotify::CreateFlags::CLOEXEC)?,
+            Object::Inotify(_) => inotify::init(inotify::CreateFlags::CLOEXEC)?,
             Object::EventFd { count, is_semaphore } => {
                 let mode =
                     if *is_semaphore { EventfdFlags::SEMAPHORE } else { EventfdFlags::empty() };

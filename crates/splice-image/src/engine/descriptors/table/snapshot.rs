@@ -189,11 +189,11 @@ impl Table {
         let Some(socket) = find_socket(id) else { return Ok(()) };
         let is_supported = match socket.state {
             UnixState::Connected(peer_id) => {
-                socket.is_anonymous()
+                socket.can_reconnect()
                     && find_socket(peer_id)
                         .is_some_and(|peer| peer.state == UnixState::Connected(id))
             }
-            UnixState::PeerClosed => socket.is_anonymous(),
+            UnixState::PeerClosed => socket.can_reconnect(),
             _ => true,
         };
         let name = socket.get_either_name();

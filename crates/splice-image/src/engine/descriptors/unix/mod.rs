@@ -1,33 +1,32 @@
-//! Unix sockets. The skeleton creates and binds them, because the engine is in other network and
-//! mount namespaces.
+//! Unix sockets, with their names, queues and peers.
 
-use std::collections::{BTreeMap, HashMap};
-use std::ffi::{OsStr, OsString};
-use std::os::fd::{OwnedFd, RawFd};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+mod files;
+mod restore;
+
+use std::collections::HashMap;
+use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use libc::SOL_SOCKET;
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::unix::{ShowFlags, StateFlags, UnixRequest, UnixResponse};
 use netlink_packet_sock_diag::{SockDiagMessage, TCP_LISTEN};
 use rustix::event::PollFlags;
-use rustix::fs::OFlags;
-use rustix::net::{self, RecvFlags, SendFlags, Shutdown, SocketAddrUnix};
-use serde::{Deserialize, Serialize};
-use syscalls::Sysno;
 
-use super::options::apply_options;
+use rustix::net::{self, RecvFlags, SendFlags, SocketAddrUnix};
+use serde::{Deserialize, Serialize};
+
+use self::files::SocketFile;
+pub use self::files::SocketFiles;
+pub use self::restore::create_sockets;
+use super::DescriptionId;
 use super::scan::ScannedDescriptor;
 use super::tcp_queues::peek_received_bytes;
 use super::udp::peek_datagrams;
-use super::{Description, DescriptionId};
-use crate::engine::batch::{Batch, Tracee, words};
+use crate::engine::files::WriteLog;
 use crate::engine::sys::descriptor::{get_option, poll_descriptor};
-use crate::engine::tracer::Tracer;
+
 use crate::{Cause, ProgramOptions};
 
 const RECEIVE_SHUTDOWN: u8 = 1;
@@ -38,8 +37,7 @@ pub struct UnixSocket {
     kind: i32,
     /// `sun_path`: empty if unnamed, and with a leading zero if abstract.
     name: Vec<u8>,
-    /// The directory that a relative name starts from, and the socket file's permissions.
-    file: Option<(OsString, u32)>,
+    file: Option<SocketFile>,
     pub state: UnixState,
     peer_name: Vec<u8>,
     shutdown_mask: u8,
@@ -119,8 +117,9 @@ pub fn scan_socket(
     scanned: &ScannedDescriptor,
     socket: &OwnedFd,
     diagnostics: &UnixDiagnostics,
-    options: &ProgramOptions,
+    log: &WriteLog,
 ) -> Result<UnixSocket> {
+    let options = log.get_options();
     let refuse = |text: &str| Cause::Descriptor(format!("a Unix socket {text}"));
     let response = diagnostics
         .find(scanned.inode, options)?
@@ -166,7 +165,7 @@ pub fn scan_socket(
     ensure!(is_paired || messages.is_empty(), refuse("with unread datagrams"));
     // An accepted socket has its listener's name, but does not own the file.
     let owns_file = name.first().is_some_and(|byte| *byte != 0) && (is_datagram || !is_paired);
-    let file = owns_file.then(|| scan_socket_file(scanned, &name, options)).transpose()?;
+    let file = owns_file.then(|| SocketFile::scan(scanned.process, &name, log)).transpose()?;
     Ok(UnixSocket {
         kind,
         name,
@@ -178,138 +177,18 @@ pub fn scan_socket(
     })
 }
 
-/// Elsewhere than in the instance's own directory, the target's `bind` could replace the source's
-/// file before the release.
-fn scan_socket_file(
-    scanned: &ScannedDescriptor,
-    name: &[u8],
-    options: &ProgramOptions,
-) -> Result<(OsString, u32)> {
-    let directory = scanned.process.read_link("cwd")?;
-    let path = directory.join(OsStr::from_bytes(name));
-    let is_private =
-        options.working_directory.as_ref().is_some_and(|private| path.starts_with(private))
-            && !path.components().any(|component| component == std::path::Component::ParentDir);
-    let refuse =
-        |text: &str| Cause::Descriptor(format!("the Unix socket {}, {text}", path.display()));
-    ensure!(is_private, refuse("outside the service's own directory"));
-    let file =
-        scanned.process.open_path(&path, OFlags::PATH).map_err(|_| refuse("whose file is gone"))?;
-    Ok((directory.into(), file.metadata()?.mode() & 0o7777))
-}
-
-pub type UnixSockets<'a> = BTreeMap<DescriptionId, (&'a UnixSocket, &'a Description)>;
-
-/// Creates `sockets` in the process `tracee`, and leaves no descriptor there.
-pub fn create_sockets(
-    tracer: &mut Tracer,
-    tracee: &Tracee,
-    sockets: &UnixSockets,
-) -> Result<BTreeMap<DescriptionId, OwnedFd>> {
-    // Each socket is created with a peer if it has one. A closed peer has no id.
-    let mut batch = Batch::new(tracee.process.host_pid);
-    let mut pairs = Vec::new();
-    for (id, (socket, _)) in sockets {
-        let peer_id = match socket.state {
-            UnixState::Connected(peer_id) if peer_id < *id => continue,
-            UnixState::Connected(peer_id) => Some(peer_id),
-            _ => None,
-        };
-        let output = batch.reserve::<[RawFd; 2]>();
-        let single_call = match socket.state {
-            UnixState::Connected(_) | UnixState::PeerClosed => {
-                batch
-                    .push(Sysno::socketpair, words![libc::AF_UNIX, socket.kind, 0, output.address]);
-                None
-            }
-            _ => Some(batch.push(Sysno::socket, words![libc::AF_UNIX, socket.kind, 0])),
-        };
-        pairs.push((*id, peer_id, output, single_call));
-    }
-    let results = batch.run(tracer, tracee)?;
-
-    let (mut created, mut closed_peers) = (BTreeMap::new(), BTreeMap::new());
-    let mut batch = Batch::new(tracee.process.host_pid);
-    for (id, peer_id, output, single_call) in pairs {
-        let [fd, peer_fd] =
-            single_call.map_or(results.load(output), |call| [results.get(call) as RawFd, -1]);
-        for (id, fd) in [(Some(id), fd), (peer_id, peer_fd)] {
-            let Some(id) = id else { continue };
-            let (socket, _) = sockets.get(&id).context("a Unix socket's peer is missing")?;
-            created.insert(id, tracee.process.duplicate_descriptor(fd)?);
-            socket.push_setup(&mut batch, fd);
-        }
-        if peer_id.is_none() && peer_fd >= 0 {
-            closed_peers.insert(id, tracee.process.duplicate_descriptor(peer_fd)?);
-        }
-        for fd in [fd, peer_fd].into_iter().filter(|fd| *fd >= 0) {
-            batch.push(Sysno::close, words![fd]);
-        }
-    }
-    batch.run(tracer, tracee).context("restore Unix sockets")?;
-
-    for (id, (_, description)) in sockets {
-        apply_options(&created[id], &description.socket_options)?;
-    }
-    for (id, (socket, _)) in sockets {
-        let peer = if let UnixState::Connected(peer_id) = socket.state {
-            created.get(&peer_id)
-        } else {
-            closed_peers.get(id)
-        };
-        for message in &socket.messages {
-            let length = net::send(
-                peer.context("a Unix socket has no peer")?,
-                message,
-                SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-            )?;
-            ensure!(length == message.len(), "a Unix socket's queue does not fit its buffer");
-        }
-    }
-    for (id, (socket, _)) in sockets {
-        for (bit, direction) in
-            [(RECEIVE_SHUTDOWN, Shutdown::Read), (SEND_SHUTDOWN, Shutdown::Write)]
-        {
-            if socket.shutdown_mask & bit != 0 {
-                net::shutdown(&created[id], direction)?;
-            }
-        }
-    }
-    Ok(created)
-}
-
 impl UnixSocket {
+    /// Whether the target can create this end of a connection again.
+    pub fn can_reconnect(&self) -> bool {
+        self.is_anonymous() || self.kind != libc::SOCK_DGRAM
+    }
+
     /// Whether a `socketpair` can replace this end of a connection.
-    pub fn is_anonymous(&self) -> bool {
+    fn is_anonymous(&self) -> bool {
         self.name.is_empty() && self.peer_name.is_empty()
     }
 
     pub fn get_either_name(&self) -> &[u8] {
         if self.name.is_empty() { &self.peer_name } else { &self.name }
-    }
-
-    fn push_setup(&self, batch: &mut Batch, fd: RawFd) {
-        let push_with_address = |batch: &mut Batch, call, name: &[u8]| {
-            let address = [&(libc::AF_UNIX as u16).to_ne_bytes(), name].concat();
-            let pointer = batch.store(&address[..]);
-            batch.push(call, words![fd, pointer, address.len()]);
-        };
-        let path = batch.store_path(Path::new(OsStr::from_bytes(&self.name)));
-        if let Some((directory, _)) = &self.file {
-            let directory = batch.store_path(Path::new(directory));
-            batch.push(Sysno::chdir, [directory]);
-            batch.push_fallible(Sysno::unlink, [path]);
-        }
-        if !self.name.is_empty() {
-            push_with_address(batch, Sysno::bind, &self.name);
-        }
-        if let Some((_, mode)) = self.file {
-            batch.push(Sysno::chmod, words![path, mode]);
-        }
-        match self.state {
-            UnixState::Listening { backlog } => _ = batch.push(Sysno::listen, words![fd, backlog]),
-            UnixState::SendingToHost => push_with_address(batch, Sysno::connect, &self.peer_name),
-            _ => {}
-        }
     }
 }
