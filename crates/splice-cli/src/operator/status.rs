@@ -18,6 +18,7 @@ use super::{
 };
 
 const MAX_SECTION_ROWS: usize = 50;
+const MAX_LIVE_ZONE_ROWS: usize = 10;
 
 pub async fn print_status(session: &Session) -> Result<()> {
     session.output.print_response(session.client.get(path::STATUS), format_status).await
@@ -27,7 +28,9 @@ fn format_status(mut status: Status) -> String {
     // The nodes that need attention must survive truncation.
     status.hosts.sort_by_key(|host| (host.is_live, !host.is_cordoned));
     status.gateways.sort_by_key(|gateway| (gateway.is_live, !gateway.is_draining));
-    status.zones.sort_by_key(|zone| zone.state == ZoneState::Live);
+    // By default every machine is a zone, and that table would repeat the hosts'.
+    let has_many_zones = status.zones.len() > MAX_LIVE_ZONE_ROWS;
+    status.zones.retain(|zone| !has_many_zones || zone.state != ZoneState::Live);
     status.failovers.reverse();
     [
         format!("leader: {}\nmap version: {}\n", status.leader, status.map_version),

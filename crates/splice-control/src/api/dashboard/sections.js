@@ -16,6 +16,7 @@ import {
 
 const MAX_MOVE_ROWS = 100;
 const MAX_HOST_ROWS = 200;
+const MAX_ZONE_ROWS = 20;
 const SERVICE_KINDS = [
   "bind_error",
   "service_unavailable",
@@ -132,7 +133,10 @@ function renderZones(zones) {
     Services: (zone) => formatCount(zone.service_count),
     Instances: (zone) => formatCount(zone.instance_count),
   };
-  renderTable("zones", rows, columns, "No node has a failure_domain");
+  const omittedCount = rows.length - MAX_ZONE_ROWS;
+  const omission = `${formatCount(omittedCount)} more zones are in \`splice zone list\`.`;
+  renderText("zones-omitted", omittedCount > 0 ? omission : "");
+  renderTable("zones", rows.slice(0, MAX_ZONE_ROWS), columns);
 }
 
 function renderNodes({ hosts, gateways, members, zones, leader }) {

@@ -1,5 +1,7 @@
 //! The problems of a zone that is lost, or whose loss would cost too much.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use splice_api::{
     ProblemKind,
     Severity::{Critical, Warning},
@@ -11,11 +13,16 @@ use crate::scheduler::{Observation, loss::iter_blocking_gateways};
 
 impl ProblemList {
     pub(super) fn check_zones(&mut self, status: &Status, observation: Observation) {
-        for zone in status.zones.iter().filter(|zone| zone.state == ZoneState::Silent) {
-            self.check_silent_zone(zone, observation);
+        let mut blocked_counts = None;
+        for zone in &status.zones {
+            if zone.state == ZoneState::Silent && zone.host_count + zone.gateway_count > 0 {
+                let counts =
+                    blocked_counts.get_or_insert_with(|| count_blocked_services(observation));
+                self.check_silent_zone(zone, counts.get(&*zone.name).copied().unwrap_or(0));
+            }
         }
-        // A cluster in one zone has no other placement.
-        if status.zones.len() < 2 {
+        // A cluster whose hosts are in one zone has no other placement.
+        if status.zones.iter().filter(|zone| zone.host_count > 0).count() < 2 {
             return;
         }
         let (_, voter_count) = count_voters(&status.members);
@@ -39,23 +46,12 @@ impl ProblemList {
         }
     }
 
-    fn check_silent_zone(&mut self, zone: &Zone, observation: Observation) {
-        let (map, Zone { name, host_count, gateway_count, .. }) = (observation.map, zone);
-        if host_count + gateway_count == 0 {
-            return;
-        }
-        let is_in_zone = |found: Option<&str>| found == Some(name);
-        // The services that `service_count` lacks: their holder is fenced, or in another zone.
-        let blocked_services = map.iter_in_transition().filter(|service| {
-            let holder = service.get_holder().filter(|_| service.has_agent());
-            let host = holder.and_then(|holder| map.cluster.hosts.get(&holder.host));
-            (service.recovery.fence_version.is_some() || service.recovery.is_holder_missing())
-                && !host.is_some_and(|host| is_in_zone(host.get_zone()))
-                && iter_blocking_gateways(observation, service).any(|it| is_in_zone(it.get_zone()))
-        });
+    /// `blocked_count` services wait for its gateways, and have no holder in it.
+    fn check_silent_zone(&mut self, zone: &Zone, blocked_count: usize) {
+        let Zone { name, host_count, gateway_count, .. } = zone;
         let message =
             format!("zone {name} is silent (hosts: {host_count}, gateways: {gateway_count})");
-        let (severity, message) = match zone.service_count as usize + blocked_services.count() {
+        let (severity, message) = match zone.service_count as usize + blocked_count {
             0 => (Warning, message),
             count => (
                 Critical,
@@ -67,4 +63,21 @@ impl ProblemList {
         };
         self.add_problem(severity, ProblemKind::ZoneSilent, name, message);
     }
+}
+
+/// Counts, for each zone, the takeovers that wait for its gateways and whose holder is not in it.
+fn count_blocked_services(observation: Observation<'_>) -> BTreeMap<&str, usize> {
+    let (map, mut counts) = (observation.map, BTreeMap::new());
+    for service in map.iter_in_transition() {
+        if service.recovery.fence_version.is_none() && !service.recovery.is_holder_missing() {
+            continue;
+        }
+        let holder = service.get_holder().filter(|_| service.has_agent());
+        let holder_zone = holder.and_then(|it| map.cluster.hosts.get(&it.host)?.get_zone());
+        let zones = iter_blocking_gateways(observation, service).filter_map(|it| it.get_zone());
+        for zone in zones.filter(|&zone| Some(zone) != holder_zone).collect::<BTreeSet<_>>() {
+            *counts.entry(zone).or_default() += 1;
+        }
+    }
+    counts
 }
