@@ -116,6 +116,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A replica changes its address](replica-readdress.md)
 - [Recovering without an operator](unattended-recovery.md)
 - [Powering off a host that died with a gateway](fence-command.md)
+- [Fencing a lost zone](zone-fencing.md)
+- [Repair after the loss of a zone](zone-repair.md)
 - [Adopting live holders after a restore](restore-adoption.md)
 - [A second process with a node's identity](duplicate-nodes.md)
 - [Steps of the wall clock](clock-steps.md)

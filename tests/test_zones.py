@@ -1,6 +1,7 @@
 """Three zones with real clients: the silent loss of one, its return, and its evacuation."""
 
 import contextlib
+import json
 import os
 import signal
 import socket
@@ -8,7 +9,17 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from cluster import LEDGER_COMMAND, Cluster, Node, run_dev_cluster, wait_until
+import pytest
+
+from cluster import (
+    LEDGER_COMMAND,
+    REPOSITORY_ROOT,
+    Cluster,
+    Node,
+    run_dev_cluster,
+    run_splice,
+    wait_until,
+)
 from lab import Lab, run_lab
 
 ZONES = ["zone-1", "zone-2", "zone-3"]
@@ -107,7 +118,8 @@ def test_silent_loss_of_the_leaders_zone_resets_no_client_of_a_replicated_servic
         assert lab.run_json("service", "get", "plain")["generation"] == 1
         live_zone = get_zone(gateways[0].name)
         refusal = lab.run_command("zone", "confirm-off", live_zone, check=False)
-        assert refusal.returncode == 1 and "is not powered off" in refusal.stderr
+        assert refusal.returncode == 1
+        assert "is not powered off" in refusal.stderr
         # A machine without power would not answer for its instances' addresses.
         for agent in (node for node in nodes if node.role == "agent"):
             script = f"ip address flush dev private && ip address add {agent.ip}/16 dev private"
@@ -136,7 +148,8 @@ def test_evacuation_empties_a_zone_until_it_is_uncordoned(tmp_path: Path) -> Non
         assert "zone-2" in cluster.run_command("host", "list").stdout
 
         dry_run = cluster.run_command("zone", "evacuate", "zone-1", "--dry-run").stdout
-        assert "on-host-4" in dry_run and "on-host-2" not in dry_run
+        assert "on-host-4" in dry_run
+        assert "on-host-2" not in dry_run
         assert list_zones(cluster)["zone-1"]["cordoned_host_count"] == 0
 
         cluster.repeat_during_command(clients[0].verify_request, "zone", "evacuate", "zone-1")
@@ -151,4 +164,24 @@ def test_evacuation_empties_a_zone_until_it_is_uncordoned(tmp_path: Path) -> Non
         cluster.run_command("move", "on-host-1", "--to=host-1")
         LedgerClient(cluster.gateways[0], ports[0])
         result = cluster.run_command("zone", "evacuate", "zone-4", check=False)
-        assert result.returncode == 1 and "failure_domain zone-4" in result.stderr
+        assert result.returncode == 1
+        assert "failure_domain zone-4" in result.stderr
+
+
+def test_benchmark_loses_a_zone_and_its_fence_command_restarts_the_unreplicated_services() -> None:
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
+        pytest.skip("creating network namespaces is not permitted")
+    workload = str(REPOSITORY_ROOT / "tests/workloads/zone_faults.toml")
+    result = run_splice("bench", "run", workload, "--quick", "--json", check=False)
+
+    report = json.loads(result.stdout)
+    (run,) = report["runs"]
+    # The later gates are deadlines, which a loaded machine may miss.
+    assert [gate["failures"] for gate in run["gates"][:4]] == [[]] * 4
+    assert run["protection"]["failover_count"] > report["needless_failover_count"]
+    assert run["traffic"]["failover"]["sample_count"] > 0
+    assert report["failover_p99_ms"] > 200
+    assert report["unprotected_max_s"] > 0.2
+    restarts = [fault for fault in run["faults"] if fault["kind"] == "source_crash"]
+    assert len(restarts) == 2
+    assert all(fault["end_s"] for fault in restarts)

@@ -180,8 +180,15 @@ impl Attributor {
         if sample.is_dial {
             return None;
         }
-        self.report.counters[Counter::LateRecoveries] +=
-            u64::from(sample.due <= fault.interval.end);
+        if sample.due <= fault.interval.end {
+            self.report.counters[Counter::LateRecoveries] += 1;
+            if self.report.counters[Counter::LateRecoveries] == 1 {
+                let diagnostics = vec![format!("late recovery from {:?}: {sample:?}", fault.scope)];
+                self.report
+                    .events
+                    .push(super::recorder::Events { diagnostics, ..Default::default() });
+            }
+        }
         Some(is_exempt)
     }
 

@@ -15,10 +15,17 @@ use crate::{
 #[derive(Default)]
 pub struct RecoveryTracker {
     /// The worst lateness of each connection under each fault, by fault id and connection id.
-    stalls: FxHashMap<(usize, u64), (ClientLabel, Micros)>,
+    stalls: FxHashMap<(usize, u64), Stall>,
     /// By slot, until a dial of that slot is served.
     open_interruptions: FxHashMap<u32, Interruption>,
     ended_interruptions: Vec<Interruption>,
+}
+
+#[derive(Default)]
+struct Stall {
+    worst_lateness: Micros,
+    /// Of the messages whose sender and recipient are both on live gateways.
+    failover_lateness: Option<Micros>,
 }
 
 /// From the reset of a connection to the first byte on its replacement.
@@ -54,10 +61,14 @@ impl RecoveryTracker {
 
     pub fn record_message(&mut self, sample: &Sample, faults: &BTreeMap<usize, FaultRecord>) {
         let instant = Interval { start: sample.due, end: sample.due };
+        let transit = Interval { start: sample.due, end: sample.due + sample.lateness };
         for fault in list_outages(faults, &sample.label, instant) {
-            let (_, stall) =
-                self.stalls.entry((fault.id, sample.label.id)).or_insert((sample.label, 0));
-            *stall = sample.lateness.max(*stall);
+            let stall = self.stalls.entry((fault.id, sample.label.id)).or_default();
+            stall.worst_lateness = sample.lateness.max(stall.worst_lateness);
+            let mut gateways = [sample.label.gateway].into_iter().chain(sample.origin_gateway);
+            if !gateways.any(|gateway| is_gateway_lost(faults, gateway, transit)) {
+                stall.failover_lateness = stall.failover_lateness.max(Some(sample.lateness));
+            }
         }
     }
 
@@ -83,17 +94,24 @@ impl RecoveryTracker {
                 samples.push((Series::RecoveryFromRetry, measure_from(first_retry)));
             }
         }
-        let gateway_outages: Vec<_> =
-            faults.values().filter(|it| it.is_outage() && !it.scope.gateways.is_empty()).collect();
-        for ((fault_id, _), (label, stall)) in self.stalls {
-            samples.push((Series::Recovery, stall));
-            let interval = faults[&fault_id].interval;
-            let is_gateway_lost = (gateway_outages.iter())
-                .any(|it| it.affects_gateway(label.gateway) && it.interval.overlaps(interval));
-            samples.extend((!is_gateway_lost).then_some((Series::Failover, stall)));
+        for stall in self.stalls.into_values() {
+            samples.push((Series::Recovery, stall.worst_lateness));
+            samples.extend(stall.failover_lateness.map(|lateness| (Series::Failover, lateness)));
         }
         samples
     }
+}
+
+fn is_gateway_lost(
+    faults: &BTreeMap<usize, FaultRecord>,
+    gateway: u16,
+    interval: Interval,
+) -> bool {
+    faults.values().any(|fault| {
+        fault.affects_gateway(gateway)
+            && fault.is_outage()
+            && fault.get_extended_interval().overlaps(interval)
+    })
 }
 
 fn list_outages<'a>(
@@ -176,10 +194,12 @@ mod tests {
             })
             .collect();
         let mut tracker = RecoveryTracker::default();
-        for (gateway, lateness) in [(0, 4 * SECOND), (1, SECOND)] {
+        // The last message is from a client of the lost gateway.
+        for (gateway, origin_gateway, lateness) in
+            [(0, None, 4 * SECOND), (1, None, SECOND), (1, Some(0), 3 * SECOND)]
+        {
             let label = create_label(gateway.into(), gateway);
-            let sample =
-                Sample { label, origin_gateway: None, is_dial: false, due: SECOND, lateness };
+            let sample = Sample { label, origin_gateway, is_dial: false, due: SECOND, lateness };
             tracker.record_message(&sample, &faults);
         }
         let mut samples = tracker.into_samples(&faults);
