@@ -20,7 +20,10 @@ def build_program(module: str, client_function: str, *arguments: str, is_image: 
     return Program(name, build_command(module, *arguments), client_command, is_image=is_image)
 
 
-FEEDS = ["start_thread", "start_timer", "store_messages", "number_clients"]
+FEEDS = [
+    *("start_thread", "start_library_thread", "start_protocol", "start_timer"),
+    *("store_messages", "number_clients"),
+]
 PROGRAMS = [
     build_program("fastapi_variables", "run_variables", is_image=True),
     build_program("fastapi_resources", "run_resources", is_image=True),
@@ -29,6 +32,7 @@ PROGRAMS = [
     build_program("socket_io", "run_socket_io", is_image=True),
     build_program("fastapi_tutorial", "run_tutorial", is_image=True),
     build_program("fastapi_tutorial", "run_tutorial", is_image=False),
+    build_program("fastapi_redis", "run_redis_relay", is_image=True),
     build_program("fastapi_redis", "run_redis_relay", is_image=False),
 ]
 
