@@ -1,0 +1,103 @@
+# Evacuating a gateway to another machine
+
+## Problem
+
+Services moved and gateways were upgraded without losing a client, and then each kernel patch of the gateways disconnected everyone. It was the first
+reason against adoption in an operator's trial. An upgrade passes descriptors, which cannot leave their kernel.
+
+The target was no reset, and a stall p99 of 20 ms with 15,000 connections at production traffic, finished in 10 s, with no cost at other times.
+
+## What the prototypes showed
+
+A model gateway moved its sockets with `TCP_REPAIR` between network namespaces, under 30,000 checked messages a second.
+Cells are the median p99 and the maximum of three runs, in ms.
+
+| method | 1,000 connections | 15,000 |
+|---|---|---|
+| No move | 0.8 / 1.9 | 0.9 / 1.5 |
+| All at once, packets buffered | 55 / 59 | 601 / 670 |
+| Batches of 64, packets dropped | 35 / 35 | 4.5 / 209 |
+| Batches of 64, buffered | 4.3 / 4.7 | 4.0 / 5.1, in 1.9 s |
+| Batches of 16, buffered | 2.4 / 2.9 | 2.5 / 4.3, in 5.9 s |
+| The real gateway, all at once through its upgrade socket | 40 / 43 | 530 / 631 |
+
+A socket cost 22 µs to export and 30 µs to import. So batches and buffering are both needed. Each special step of the import cures one trap:
+
+| trap | cause | cure |
+|---|---|---|
+| Lost input | A socket in repair mode still acknowledges | Fence the flow first |
+| A retransmission timeout of 3 s | No sample of the round-trip time | Inject the acknowledgement of a placeholder byte |
+| Segments of 524 bytes | `connect` caches the size | Set `TCP_MAXSEG` first |
+| 490 of 1,000 connections hang | The client's PAWS check rejects the new clock | Set `TCP_TIMESTAMP` |
+| Half-closed states are lost | Repair creates only established sockets | Replay `shutdown`, and inject the FIN |
+
+Reading the kernel's rules added four more. Repair mode clears `SO_REUSEADDR`, which would keep the port's listener from being bound again. A peek stops at an
+urgent byte. A connection that has already ended cannot be repaired, yet may hold unread input, so it is rebuilt on loopback. And an injected FIN that a
+firewall drops is never sent again, so the import waits for its effect, and fails before the commit otherwise.
+
+## Decisions
+
+Only the first row was measured on both sides. The other alternatives were rejected by reasoning.
+
+| question | chosen | rejected |
+|---|---|---|
+| Batch | Whole tunnels, about 64 clients | See above. Splitting a tunnel needs a new frame and checkpoint change. |
+| Who is the target? | Another running gateway | A successor with the same identity needs the source's key and an idle machine. |
+| Freeze | The worker exports and forgets the batch. An abort is an import on the source. | Freezing the worker, as an upgrade does, stalls all its clients in every batch, and for the whole timeout if the target hangs. |
+| Forwarding | A TAP device, and the TLS connection between the gateways | VXLAN stays in the kernel, but is unauthenticated, needs 50 more bytes of MTU and an open port, and still needs a TAP device as the buffer. Forwarding lasts seconds. |
+| Fence | tcx programs with one hash map | An nftables commit for each batch waits for an RCU grace period. A socket filter does not stop the socket's output. |
+| Who orchestrates? | The source. Control relays two calls. | A command in the map would add a stored format, and stop without a quorum. |
+| Who has an address? | The machine: whatever its interfaces have in `public_networks` | A record in the map or on disk can disagree with the network after a manual repair. |
+| New connections | They go to the target from the first commit on | Accepting them at the source until the hook never empties it. Holding their SYNs stalls them behind 10 s handshakes. |
+
+**The commit** is two-phase, and the source decides. The upgrade's rule, that a successful send is the commit, needs a kernel that both processes share.
+Over a network the source must give its sockets up before the target sends, and then never resume: two senders would reuse a TLS nonce. The price is that
+a target which hangs after a commit stalls that batch until it returns. The source sends its whole history as two numbers, so any message may be lost or repeated.
+
+**Reassignment.** An instance attaches a tunnel only for the gateway that owns it. A logged frame that names the next owner would need two owners in the checkpoint,
+and a round trip before each batch. Instead the target names the source's random boot id in its `Hello`, until a holder has answered. That works at any instance that has an older
+checkpoint. The change of owner counts as a change for the replica, so the answer waits behind the output gate, and is then durable.
+
+One gap remained. A restarted gateway makes instances reset the tunnels of its earlier process, and a moved tunnel belongs to that process until the target has attached it.
+So a source that crashes in an evacuation restarts with the same boot id. Its own lost clients then stay open at the services until the tunnel timeout.
+
+**Capabilities.** The gateway parses public input, so `CAP_NET_ADMIN` and `CAP_BPF` are in a helper. It keeps no state of a batch, and both processes hold the programs' descriptors.
+Pinning them in bpffs would also survive a crash of both, but would leave a blackhole that nothing removes.
+
+## What went wrong
+
+- The first design checked the target's map version once, at the start. Seed 2167 of 4,400 moved a tunnel that was one takeover ahead of the target's map. Each batch now compares generations.
+  Comparing map versions for each batch would wait for the watch's keepalive inside the stall.
+- The simulator first passed with the route refresh after an import removed. It now checks that a fenced tunnel is reset at once. It also catches a source that resumes after a commit, and an instance that keeps the old owner.
+
+## The remaining steps
+
+### QUIC, UDP flows and outbound connections
+
+A prototype patch of 425 lines exported quinn's connections: 100,481 moves lost no stream byte, at 10–27 µs to export and 34–61 µs to import 2.3 KB.
+quinn retransmitted `NEW_CONNECTION_ID` with the current `retire_prior_to`, which killed 90 of 400 lossy connections, so the patch clamps it.
+
+- A QUIC tunnel becomes a new `Record` without sockets. The worker's forgetting is its fence, once its send queue is empty. The upgrade gets the same record, and its long-lived predecessors go.
+- The ingress program passes all UDP to the TAP device. `Router` must then sort it by connection ID: buffered, local or target. Injecting the local packets costs a copy, so the map should
+  get keys for them, or QUIC should move first. The target needs a table of the source's connection IDs, until clients have taken new ones.
+- A UDP flow is the same, keyed by its addresses. It must be imported on the worker of its port.
+- An outbound leg is a TCP socket, which the helper moves unchanged. Its local address must be in `public_networks`, and its session needs a record and a redirect to the target.
+
+### One shared address behind ECMP
+
+No address moves. The hook withdraws the route, and the router then sends the source's flows to any gateway. In the prototype that reset half of them.
+
+- Every gateway of the group keeps the steering attached while any moved flow lives, with a table from flow to owner. A packet without a socket goes to its owner, or else to the kernel.
+  This is the first cost outside an evacuation, and it should leave the TAP device for an encapsulation in the kernel, since it lasts for hours.
+- The source sends each batch's flows to all peers over the peer port, and runs the hook only once all have confirmed them. It must also cover the connections that the target accepts meanwhile.
+  Better: let the source accept new connections until the withdrawal, and move those too.
+- A gateway loads the table from its peers before it announces its route. Its return moves buckets back, so flows that began elsewhere need entries too.
+  A simpler design avoids the table: a gateway that has no socket for a non-SYN packet asks its peers who has, and caches the answer. That costs a round trip for each rehashed flow, and
+  needs a limit against floods, but it also survives any other rehash. We would build this one first.
+- The same steering lets a draining gateway pass new connections on, instead of refusing them until its route is withdrawn.
+
+### Smaller ones
+
+- `--address IP`, to give one address back, needs tunnels that do not mix addresses: a `BackendClass` for each adopted address.
+- A tunnel with thousands of clients stalls them all. Opening a new tunnel for every 256 clients would bound that, and cost links.
+- Each batch waits for the target's link handshakes. The target could dial them while it stages.
