@@ -27,6 +27,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The process image engine, CRIU and the prototype](image-engine.md)
 - [An image is exact, or it is refused](image-exactness.md)
 - [Namespaces for an unmodified server, without root](child-namespaces.md)
+- [Outbound connections in a session of the process](outbound-sessions.md)
 - [A process image through the existing handover, and the baseline for images](image-handover.md)
 - [The working directory of a process image](image-working-directory.md)
 - [The files that a process image writes outside its working directory](image-host-files.md)

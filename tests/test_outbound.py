@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import socket
 import struct
 import time
@@ -241,6 +242,28 @@ def test_changed_list_applies_only_to_later_connections(
         destination.exchange_bytes(client, peer)
         destination.open_connection(client, "direct")
         assert destination.text in wait_until(lambda: read_refusal(cluster, "changed"), "a refusal")
+
+
+def test_service_file_lists_a_destination_that_the_program_resolves(
+    cluster: Cluster, destination: Destination, tmp_path: Path
+) -> None:
+    port = cluster.allocate_port()
+    service = {
+        "name": "applied",
+        "listen": [f"tcp://0.0.0.0:{port}"],
+        "command": build_evaluating_command(),
+        "outbound": {"destinations": [destination.text], "max_connections": 5},
+    }
+    (path := tmp_path / "services.json").write_text(json.dumps({"services": [service]}))
+    cluster.run_command("apply", "-f", str(path))
+    with EvaluatingClient((cluster.gateways[0].public_ip, port)) as client:
+        peers = {}
+        for name, host in [("named", "localhost"), ("mapped", "::ffff:127.0.0.1")]:
+            client.execute(f"{name} = socket.create_connection({(host, destination.address[1])})")
+            peers[name] = destination.accept()
+        move_service(cluster, "applied")
+        for name, peer in peers.items():
+            destination.exchange_bytes(client, peer, name)
 
 
 def test_final_save_reaches_the_destination(cluster: Cluster, destination: Destination) -> None:

@@ -1,0 +1,40 @@
+# Outbound connections in a session of the process
+
+**Problem.** A process image must keep its TCP connections to databases and brokers. A gateway can hold the fixed leg, as it does for clients.
+But a program connects while it starts, before it holds its service, and again in its final save, after it has stopped holding it.
+
+## Which tunnel carries them
+
+| option | result |
+|---|---|
+| Streams in the holder's tunnels, which gateways dial | Rejected. A starting instance and a rollout's target have no such tunnel. The SDK's event loop is blocked during the start and the final save. Streams that a target opens would collide with the ids in the restored tunnel. |
+| Make the instance the holder before its server listens | Rejected. A forced rollout would end the old version before the new one has proved that it starts. |
+| **A tunnel of the process, which the sidecar dials** | Kept. It reuses `Tunnel` and `Link`, and leaves the handover and the gateway's workers unchanged. It costs a private port on each gateway, and a thread at each end. |
+
+The options were compared by reading the code. Only the last was built.
+
+A session's random id travels in the image, and entitles its next instance to resume it. So a move needs no step at the gateway, and no control quorum.
+
+## The fence
+
+A first design fenced by the route's epoch alone. It would have taken a live replica for a deposed instance after a readdress.
+Gateways now get the list of each service's running instances. An unlisted owner loses its link at once. Its legs are reset only if no target can have
+its image, because the map may drop a source before its target has attached.
+
+## Connects and keepalives
+
+The program's SYN waits until the gateway has connected, so a refusal is a real `ECONNREFUSED`. Accepting first would have saved that round trip
+and turned every refusal into a reset.
+
+The program's own keepalive probes end at the sidecar. One fixed keepalive on every leg would reset idle connections that survive a partition on a host,
+and detect a dead peer later than a program asks. A thread therefore copies the options from the program's socket, for connections that last over a second.
+
+## Verification
+
+The simulation found one needless reset. After a single failed dial, a connect in progress went to another gateway, and the destination saw an
+additional empty connection. It now waits 500 ms first.
+
+## Not solved
+
+A standby that an orchestrator starts runs its program before it has a certificate. Starting the program only after the join would put its
+startup into the old holder's termination period, and make a pod ready whose program cannot start. Its first connections therefore stay direct.
