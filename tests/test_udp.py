@@ -16,7 +16,9 @@ from cluster import (
     wait_until,
 )
 from gateway_upgrade import create_upgrader
+from go_programs import build_go_program
 from quic_client import QuicClient
+from sidecar_commands import LANGUAGES, build_example_command, wrap_in_sidecar
 from udp_clients import Player, run_players
 
 IDLE_TIMEOUT_S = 4
@@ -63,6 +65,18 @@ def fetch_endpoint(cluster: Cluster, name: str) -> tuple[str, int]:
     [url] = cluster.run_json("service", "endpoints", name)["gateways"][0]["urls"]
     ip, port = url.removeprefix("udp://").split(":")
     return ip, int(port)
+
+
+@pytest.mark.parametrize("language", [*LANGUAGES, "go"])
+def test_library_keeps_its_flows_in_a_move(cluster: Cluster, tmp_path: Path, language: str) -> None:
+    if language == "go":
+        command = [build_go_program(tmp_path, "flows")]
+    else:
+        command = build_example_command(language, "ledger")
+    port = cluster.create_service(language, "udp", command=wrap_in_sidecar(command))["udp"]
+    with run_players([(gateway.public_ip, port) for gateway in cluster.gateways]) as players:
+        cluster.run_command("move", language)
+    assert all(len(player.pids) == 2 for player in players)
 
 
 def test_flows_survive_a_failover(cluster: Cluster) -> None:

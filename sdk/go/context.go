@@ -162,7 +162,7 @@ func (c *Context) RequestStatus(stream StreamID) error {
 	return c.sendCommand(frame.RequestStatus, uint64(stream))
 }
 
-// SendDatagram sends a QUIC datagram. It may be dropped.
+// SendDatagram sends a QUIC or UDP datagram. It may be dropped.
 func (c *Context) SendDatagram(connection ConnectionID, data []byte) error {
 	return c.sendCommand(frame.SendDatagram, uint64(connection), data)
 }
@@ -181,7 +181,7 @@ func (c *Context) FinishConnection(connection ConnectionID) error {
 	return c.sendCommand(frame.FinishConnection, uint64(connection))
 }
 
-// CloseConnection aborts a QUIC connection and its streams.
+// CloseConnection aborts a UDP flow, or a QUIC connection and its streams.
 func (c *Context) CloseConnection(connection ConnectionID, code uint64) error {
 	return c.sendErrorCode(frame.CloseConnection, uint64(connection), code)
 }

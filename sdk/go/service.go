@@ -71,9 +71,9 @@ type Service struct {
 	// HandleStatus answers RequestStatus.
 	HandleStatus func(StreamID, StreamStatus) error
 
-	// HandleConnectionOpen runs when a QUIC or WebTransport client has connected.
+	// HandleConnectionOpen runs when a QUIC or WebTransport client has connected, or a UDP flow begins.
 	HandleConnectionOpen func(ConnectionID, ConnectionInfo) error
-	// HandleDatagram gets one QUIC datagram.
+	// HandleDatagram gets one QUIC or UDP datagram.
 	HandleDatagram func(ConnectionID, []byte) error
 	// HandleStreamOpened answers OpenStream. The stream is 0 if it could not be opened.
 	HandleStreamOpened func(stream StreamID, token uint64) error
@@ -97,7 +97,7 @@ type Settings struct {
 // StreamID identifies a stream or HTTP request. It is never reused, and survives moves.
 type StreamID uint64
 
-// ConnectionID identifies a QUIC or WebTransport connection.
+// ConnectionID identifies a QUIC or WebTransport connection, or a UDP flow.
 type ConnectionID uint64
 
 // Message is one WebSocket message, or bytes of any other stream.
@@ -129,7 +129,7 @@ type ClientInfo struct {
 	PublicAddress string `json:"public_address"`
 }
 
-// ConnectionInfo describes a QUIC connection. Only WebTransport has a Path and an Origin.
+// ConnectionInfo describes a QUIC connection or UDP flow. Only WebTransport has a Path and an Origin.
 type ConnectionInfo struct {
 	ClientInfo
 	Path   string `json:"path,omitempty"`

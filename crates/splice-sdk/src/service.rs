@@ -77,7 +77,7 @@ pub trait Service {
     /// The [backlog](Context::backlog_bytes) of `stream` drained.
     fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {}
 
-    /// A QUIC or WebTransport client connected.
+    /// A QUIC or WebTransport client connected, or a UDP flow began.
     fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {}
 
     /// Follows `handle_connection_open` for WebTransport, with the path and `Origin` header of the

@@ -17,7 +17,8 @@ pub type Result<T = (), E = Error> = std::result::Result<T, E>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
 
-/// Identifies a QUIC or WebTransport connection. It never equals the number of a [`StreamId`].
+/// Identifies a QUIC or WebTransport connection, or a UDP flow. It never equals the number of a
+/// [`StreamId`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 

@@ -1,13 +1,22 @@
-"""The stream protocol of `splice example ledger`, with its state in parts that are copied ahead.
+"""The protocol of `splice example ledger`, with its state in parts that are copied ahead.
 
-Each line or WebSocket message gets `<sequence> <crc32> <total> <service> <pid> <request>`.
+Each line, message or datagram gets `<sequence> <crc32> <total> <service> <pid> <request>`.
 """
 
 import os
 import zlib
 from collections.abc import Iterable
 
-from splice_sdk import CloseReason, Context, InstanceInfo, Message, Service, StreamInfo, run
+from splice_sdk import (
+    CloseReason,
+    ConnectionInfo,
+    Context,
+    InstanceInfo,
+    Message,
+    Service,
+    StreamInfo,
+    run,
+)
 
 Account = tuple[int, int, bytes]  # Sequence, CRC-32 and the incomplete line.
 
@@ -17,7 +26,7 @@ class Ledger(Service):
         super().__init__(context)
         self.identity = b""
         self.total = 0
-        self.accounts: dict[int, Account] = {}  # One part for each stream.
+        self.accounts: dict[int, Account] = {}  # One part for each stream or connection.
 
     def snapshot(self) -> bytes:
         return b"%d" % self.total
@@ -59,6 +68,16 @@ class Ledger(Service):
     def handle_close(self, stream: int, reason: CloseReason) -> None:
         del self.accounts[stream]
         self.context.mark_dirty(stream)
+
+    def handle_connection_open(self, connection: int, info: ConnectionInfo) -> None:
+        self.accounts[connection] = 0, 0, b""
+        self.context.mark_dirty(connection)
+
+    def handle_datagram(self, connection: int, data: bytes) -> None:
+        self.context.send_datagram(connection, self.record_requests(connection, [data])[0])
+
+    def handle_connection_close(self, connection: int, reason: CloseReason) -> None:
+        self.handle_close(connection, reason)
 
     def record_requests(
         self, stream: int, requests: list[bytes], incomplete_line: bytes = b""

@@ -1,5 +1,5 @@
-// The stream protocol of `splice example ledger`, with its state in parts that are copied ahead.
-// Each line or WebSocket message gets `<sequence> <crc32> <total> <service> <pid> <request>`.
+// The protocol of `splice example ledger`, with its state in parts that are copied ahead.
+// Each line, message or datagram gets `<sequence> <crc32> <total> <service> <pid> <request>`.
 
 import { crc32 } from "node:zlib";
 
@@ -10,7 +10,7 @@ type Account = { sequence: number; checksum: number; incompleteLine: string };
 
 let identity = "";
 let total = 0;
-/** One part for each stream. */
+/** One part for each stream or connection. */
 const accounts = new Map<number, Account>();
 
 /** Returns the reply up to the request. */
@@ -26,6 +26,16 @@ await serve((context) => {
     if (!account) throw new Error(`stream ${stream} has no account`);
     context.markDirty(stream);
     return account;
+  }
+
+  function openAccount(key: number): void {
+    accounts.set(key, { sequence: 0, checksum: 0, incompleteLine: "" });
+    context.markDirty(key);
+  }
+
+  function closeAccount(key: number): void {
+    accounts.delete(key);
+    context.markDirty(key);
   }
 
   return {
@@ -45,10 +55,8 @@ await serve((context) => {
       identity = `${instance.service_name} ${process.pid}`;
     },
 
-    handleOpen(stream) {
-      accounts.set(stream, { sequence: 0, checksum: 0, incompleteLine: "" });
-      context.markDirty(stream);
-    },
+    handleOpen: openAccount,
+    handleConnectionOpen: openAccount,
 
     handleData(stream, data) {
       const account = getAccountForUpdate(stream);
@@ -66,9 +74,12 @@ await serve((context) => {
       else context.send(stream, Buffer.concat([Buffer.from(prefix), message]));
     },
 
-    handleClose(stream) {
-      accounts.delete(stream);
-      context.markDirty(stream);
+    handleDatagram(connection, data) {
+      const prefix = recordRequest(getAccountForUpdate(connection), data);
+      context.sendDatagram(connection, Buffer.concat([Buffer.from(prefix), data]));
     },
+
+    handleClose: closeAccount,
+    handleConnectionClose: closeAccount,
   };
 });

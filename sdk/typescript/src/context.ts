@@ -185,7 +185,7 @@ export class Context {
     this.#sendCommand(Command.RequestStatus, stream);
   }
 
-  /** Sends a QUIC datagram. It may be dropped. */
+  /** Sends a QUIC or UDP datagram. It may be dropped. */
   sendDatagram(connection: number, data: Payload): void {
     this.#sendCommand(Command.SendDatagram, connection, normalizePayload(data));
   }
@@ -202,7 +202,7 @@ export class Context {
     this.#sendCommand(Command.FinishConnection, connection);
   }
 
-  /** Aborts a QUIC connection and its streams. */
+  /** Aborts a UDP flow, or a QUIC connection and its streams. */
   closeConnection(connection: number, code = 0): void {
     this.#sendCommand(Command.CloseConnection, connection, encodeUint64s([code]));
     this.#closeInput(connection);

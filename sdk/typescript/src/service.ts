@@ -16,7 +16,7 @@ export interface InstanceInfo {
 }
 
 export interface ClientInfo {
-  protocol: "tcp" | "tls" | "ws" | "wss" | "quic" | "webtransport";
+  protocol: "tcp" | "tls" | "ws" | "wss" | "quic" | "webtransport" | "udp";
   client_address: string;
   public_address: string;
 }
@@ -169,13 +169,13 @@ export interface Service {
   handleWritable?(stream: number): unknown;
   /** The answer to `Context.requestStatus`. */
   handleStatus?(stream: number, status: StreamStatus): unknown;
-  /** A QUIC or WebTransport client connected. */
+  /** A QUIC or WebTransport client connected, or a UDP flow began. */
   handleConnectionOpen?(connection: number, info: ConnectionInfo): unknown;
-  /** A QUIC datagram arrived. */
+  /** A QUIC or UDP datagram arrived. */
   handleDatagram?(connection: number, data: Buffer): unknown;
   /** The answer to `Context.openStream`. `stream` is undefined if it could not be opened. */
   handleStreamOpened?(stream: number | undefined, token: number): unknown;
-  /** A QUIC connection is gone, after its streams. */
+  /** A UDP flow is gone, or a QUIC connection after its streams. */
   handleConnectionClose?(connection: number, reason: CloseReason): unknown;
   /** A timer of `Context.setTimer` expired. */
   handleTimer?(key: number): unknown;

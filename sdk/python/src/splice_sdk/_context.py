@@ -179,7 +179,7 @@ class Context:
         self._send_command(Command.REQUEST_STATUS, stream)
 
     def send_datagram(self, connection: int, data: Payload) -> None:
-        """Send a QUIC datagram. It may be dropped."""
+        """Send a QUIC or UDP datagram. It may be dropped."""
         self._send_command(Command.SEND_DATAGRAM, connection, data)
 
     def open_stream(self, connection: int, token: int, *, is_bidirectional: bool = True) -> None:
@@ -193,7 +193,7 @@ class Context:
         self._send_command(Command.FINISH_CONNECTION, connection)
 
     def close_connection(self, connection: int, code: int = 0) -> None:
-        """Abort a QUIC connection and its streams."""
+        """Abort a UDP flow, or a QUIC connection and its streams."""
         self._send_command(Command.CLOSE_CONNECTION, connection, encode_error_code(code))
         self._record_close(connection)
 

@@ -146,16 +146,16 @@ class Service(ABC):
         """The answer to `Context.request_status`."""
 
     def handle_connection_open(self, connection: int, info: ConnectionInfo) -> Completion:
-        """A QUIC or WebTransport client connected."""
+        """A QUIC or WebTransport client connected, or a UDP flow began."""
 
     def handle_datagram(self, connection: int, data: bytes) -> Completion:
-        """A QUIC datagram arrived."""
+        """A QUIC or UDP datagram arrived."""
 
     def handle_stream_opened(self, stream: int | None, token: int) -> Completion:
         """The answer to `Context.open_stream`. `stream` is None if it could not be opened."""
 
     def handle_connection_close(self, connection: int, reason: CloseReason) -> Completion:
-        """A QUIC connection is gone, after its streams."""
+        """A UDP flow is gone, or a QUIC connection after its streams."""
 
     def handle_timer(self, key: int) -> Completion:
         """A timer of `Context.set_timer` expired."""

@@ -34,7 +34,7 @@ class Settings(TypedDict, total=False):
 
 
 class ClientInfo(TypedDict):
-    protocol: Literal["tcp", "tls", "ws", "wss", "quic", "webtransport"]
+    protocol: Literal["tcp", "tls", "ws", "wss", "quic", "webtransport", "udp"]
     client_address: str
     public_address: str
 
