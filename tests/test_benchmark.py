@@ -72,6 +72,8 @@ def test_demo_passes_with_1024_descriptors(tmp_path: Path) -> None:
     result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
 
     assert result.returncode == 0, result.stdout + result.stderr
+    assert "Moving Redis, unmodified" in result.stdout
+    assert "correct replies on one connection" in result.stdout
     assert " 0 wrong bytes" in result.stdout
     assert "Killed host-" in result.stdout
     assert "\n  0 were reset;" in result.stdout

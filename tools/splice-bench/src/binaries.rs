@@ -60,9 +60,14 @@ impl Binaries {
 
     /// Like [`Self::build_service_command`], but under `sidecar --forward`.
     pub fn build_forwarded_command(&self, arguments: &[&str]) -> Result<Vec<String>> {
+        self.wrap_in_sidecar(&self.build_service_command(arguments)?)
+    }
+
+    /// Returns the command that runs `server` under `sidecar --forward`.
+    pub fn wrap_in_sidecar(&self, server: &[impl AsRef<str>]) -> Result<Vec<String>> {
         let binary = select_binary(self.service_binary.as_deref())?;
-        let sidecar = [&binary, "sidecar", "--forward=127.0.0.1:0", "--"].map(String::from);
-        Ok([sidecar.into(), self.build_service_command(arguments)?].concat())
+        let sidecar = [&binary, "sidecar", "--forward=127.0.0.1:0", "--"];
+        Ok(sidecar.into_iter().chain(server.iter().map(AsRef::as_ref)).map(Into::into).collect())
     }
 }
 

@@ -153,9 +153,9 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
     }
 }
 
-/// Runs a small storm on a local cluster. Fails if a promise does not hold.
+/// Moves a stock server, and runs a small storm, on local clusters. Fails if a promise does not hold.
 pub fn run_demo(arguments: DemoArguments) -> Result<()> {
-    arguments.work.run_task(|directory| run_until_interrupted(demo::run_storm(directory)))
+    arguments.work.run_task(|directory| run_until_interrupted(demo::run_demo(directory)))
 }
 
 fn run_workload(arguments: &RunArguments) -> Result<()> {

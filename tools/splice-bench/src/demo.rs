@@ -1,4 +1,6 @@
-//! `splice demo`: one small storm and the crash of a host, with a short report.
+//! `splice demo`: moves of a stock server, then one small storm and the crash of a host.
+
+mod stock_server;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,8 +25,14 @@ use crate::{
 
 const BAR_WIDTH: u64 = 40;
 
-/// Runs the demo's workload in `directory`. Fails unless every gate holds.
-pub async fn run_storm(directory: &Path) -> Result<()> {
+/// Runs both parts in `directory`. Fails unless every promise holds.
+pub async fn run_demo(directory: &Path) -> Result<()> {
+    stock_server::move_stock_server(&directory.join("stock")).await?;
+    println!("Moving services of the SDK, which have replicas, and then killing a host");
+    run_storm(&directory.join("storm")).await
+}
+
+async fn run_storm(directory: &Path) -> Result<()> {
     let benchmark = LocalBenchmark {
         workload: Workload::parse(include_str!("demo.toml"))?,
         size_name: SizeName::Small,
