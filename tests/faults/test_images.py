@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import is_process_running, wait_until
-from faults.handover import Handover, signal_group
+from cluster import wait_until
+from faults.handover import Handover, has_unread_input, signal_group
 from faults.image_handover import IMAGE_STEPS, ImageService, hold_image_handover
 from faults.load import run_load
 from faults.matrix import DURATIONS_S, VICTIM_FAULTS, Cell, Injector
@@ -23,6 +23,7 @@ SCHEMES = ("tcp", "tls", "quic")
 VICTIMS = ("source", "target", "gateway", "source_host", "target_host")
 # `skeleton` is the target's copy of the server, as the kernel's OOM killer would choose it.
 SKELETON_STEPS = ("prepare", "freeze", "staged")
+TARGET_VICTIMS = ("target", "target_host", "skeleton")
 QUICK_CELLS = [
     Cell("freeze", "target", "partition", "short"),
     Cell("staged", "target", "kill", "short"),
@@ -42,7 +43,10 @@ def list_image_cells() -> list[Cell]:
 
 
 def may_lose_state(cell: Cell, duration_s: float) -> bool:
-    """A target's death costs nothing if it precedes the release, even after `Staged`."""
+    """A target's death costs nothing if the source can see it before the release."""
+    if cell.step == "freeze":
+        # The target's socket already has the checkpoint, so it can stage without further input.
+        cell = cell._replace(step="stage")
     if cell.fault == "kill":
         return cell.is_holder_affected() and (cell.step != "staged" or "source" in cell.victim)
     return cell.is_holder_affected() and cell.is_instance_lost() and duration_s > HOLDER_TIMEOUT_S
@@ -50,14 +54,13 @@ def may_lose_state(cell: Cell, duration_s: float) -> bool:
 
 @contextlib.contextmanager
 def inject_fault(injector: Injector, handover: Handover) -> Iterator[None]:
-    target_pid = handover.instances["target"]["pid"]
-    if injector.cell.victim == "skeleton":
-        signal_group(list_descendants(target_pid)[1], signal.SIGKILL)
+    cell, source, target = injector.cell, handover.instances["source"], handover.instances["target"]
+    if cell.victim == "skeleton":
+        signal_group(list_descendants(target["pid"])[1], signal.SIGKILL)
     with injector.inject_fault(handover):
-        if injector.cell.step == "staged" and injector.cell.fault == "kill":
-            # The source is still paused, so it releases only after the target's exit.
-            is_target_killed = injector.cell.victim.startswith(("target", "skeleton"))
-            wait_until(lambda: not (is_target_killed and is_process_running(target_pid)), "an exit")
+        if (cell.step, cell.fault) == ("staged", "kill") and cell.victim in TARGET_VICTIMS:
+            # A process closes its sockets some time after its main thread has become a zombie.
+            wait_until(lambda: not has_unread_input(injector.lab, source, target), "the close")
         yield
 
 
