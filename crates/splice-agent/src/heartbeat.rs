@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use procfs::{Current, CurrentSI, KernelStats, Meminfo};
+use procfs::{CpuInfo, Current, CurrentSI, KernelStats, Meminfo};
 use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
 use splice_client::ControlClient;
 use tokio::time::MissedTickBehavior;
@@ -18,12 +18,14 @@ pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>) {
     let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut previous = CpuTicks::default();
+    let cpu_features = CpuInfo::current().ok().and_then(|it| Some(it.flags(0)?.iter().collect()));
     loop {
         interval.tick().await;
         let current = CpuTicks::read().unwrap_or(previous);
         let heartbeat = AgentHeartbeat {
             cpu_percent: current.compute_busy_percent(previous),
             available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
+            cpu_features,
             missing_address_count: host.metrics.missing_addresses.get() as u32,
             has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,
             release: Some(splice_api::Release::get_current()),

@@ -53,6 +53,9 @@ pub struct AgentHeartbeat {
     pub is_stopping_instances: bool,
     /// That command has run recently, so the host gets an instance only if no other has room.
     pub expects_power_off: bool,
+    /// `None` if unknown.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub cpu_features: Option<crate::CpuFeatures>,
 }
 
 /// A registered host.
@@ -147,6 +150,10 @@ pub struct GatewayHeartbeat {
     pub finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
     /// The outbound connections of each service that has any.
     pub outbound_connection_counts: std::collections::BTreeMap<ServiceId, u64>,
+    /// Its peer port, if it can take part in an evacuation.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peer_address: Option<SocketAddr>,
 }
 
 /// Why a gateway cannot accept a service's clients.
@@ -204,4 +211,20 @@ pub struct InstanceHeartbeat {
     /// Why the service would refuse a move now. Empty if it would not. `None` makes no statement.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub move_blocker: Option<String>,
+    /// `None` makes no statement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub requirements: Option<HostRequirements>,
+    /// The source of a move has copied more state since its last heartbeat.
+    pub is_copying: bool,
+}
+
+/// What a process image needs from its next host.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct HostRequirements {
+    /// What the program could detect at its start. Runtimes cache that.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub cpu_features: crate::CpuFeatures,
+    pub memory_bytes: u64,
 }

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use indicatif::HumanBytes;
 use splice_api::{
     EvacuateRequest, ForceQuery, Host, Operation,
     path::{self, fill_parameter},
@@ -93,10 +94,25 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
     }
 }
 
+pub fn get_free_memory(host: &Host) -> Option<u64> {
+    host.load?.available_memory_bytes
+}
+
 pub fn format_hosts(hosts: Vec<Host>) -> String {
-    let header =
-        ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL", "RELEASE", "ZONE"];
+    let header = [
+        "HOST",
+        "STATE",
+        "SERVICES",
+        "MOVES",
+        "CPU",
+        "FREE MEMORY",
+        "FREE ADDRESSES",
+        "POOL",
+        "RELEASE",
+        "ZONE",
+    ];
     let rows = hosts.into_iter().map(|host| {
+        let free_memory = format_reported(host.is_live, get_free_memory(&host).map(HumanBytes));
         let quarantine = host.quarantine_reason.map(|_| "quarantined");
         let restriction = host.is_cordoned.then_some("cordoned").or(quarantine);
         [
@@ -105,6 +121,7 @@ pub fn format_hosts(hosts: Vec<Host>) -> String {
             host.service_count.to_string(),
             host.move_count.to_string(),
             format_reported(host.is_live, host.load.map(|load| format!("{}%", load.cpu_percent))),
+            free_memory,
             host.free_address_count.to_string(),
             host.pool.to_string(),
             format_optional(host.load.and_then(|load| load.release)),

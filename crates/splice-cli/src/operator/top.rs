@@ -1,10 +1,15 @@
 //! `splice top`.
 
+use std::collections::HashMap;
+
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
+use indicatif::HumanBytes;
+use serde::Serialize;
 use splice_api::{Host, ServiceLoad, Status, path};
 
 use super::{
+    host::get_free_memory,
     output::{format_optional, format_table},
     session::Session,
 };
@@ -30,6 +35,13 @@ enum Column {
     Name,
 }
 
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    load: ServiceLoad,
+    host_free_memory_bytes: Option<u64>,
+}
+
 pub async fn run_command(session: &Session, arguments: TopArguments) -> Result<()> {
     let mut loads: Vec<ServiceLoad> = session.client.get(path::SERVICE_LOADS).send().await?;
     if loads.is_empty()
@@ -38,8 +50,8 @@ pub async fn run_command(session: &Session, arguments: TopArguments) -> Result<(
         loads = session.client.get(path::SERVICE_LOADS).send().await?;
         ensure!(!loads.is_empty(), "no load is measured during a restore");
     }
+    let hosts: Vec<Host> = session.client.get(path::HOSTS).send().await?;
     if let Some(name) = &arguments.host {
-        let hosts: Vec<Host> = session.client.get(path::HOSTS).send().await?;
         ensure!(hosts.iter().any(|host| host.name == *name), "host {name} does not exist");
         loads.retain(|load| load.host == arguments.host);
     }
@@ -52,11 +64,19 @@ pub async fn run_command(session: &Session, arguments: TopArguments) -> Result<(
     };
     loads.sort_by(|left, right| get_key(right).total_cmp(&get_key(left)));
     loads.truncate(arguments.limit.unwrap_or(usize::MAX));
-    session.output.print(&loads, |loads| format_loads(loads))
+    let live_hosts = hosts.iter().filter(|host| host.is_live);
+    let free_bytes: HashMap<_, _> =
+        live_hosts.filter_map(|host| Some((&host.name, get_free_memory(host)?))).collect();
+    let build_row = |load: ServiceLoad| Row {
+        host_free_memory_bytes: load.host.as_ref().and_then(|host| free_bytes.get(host).copied()),
+        load,
+    };
+    let rows: Vec<Row> = loads.into_iter().map(build_row).collect();
+    session.output.print(&rows, |rows| format_rows(rows))
 }
 
-fn format_loads(loads: &[ServiceLoad]) -> String {
-    let rows = loads.iter().map(|load| {
+fn format_rows(rows: &[Row]) -> String {
+    let rows = rows.iter().map(|Row { load, host_free_memory_bytes }| {
         let suffix = if load.is_traffic_partial { " (partial)" } else { "" };
         [
             load.service.clone(),
@@ -65,7 +85,19 @@ fn format_loads(loads: &[ServiceLoad]) -> String {
             format!("{:.0}{suffix}", load.messages_per_s),
             format_optional((!load.is_cpu_unknown).then(|| format!("{:.3}", load.cpu_cores))),
             load.gateway_count.to_string(),
+            format_optional(host_free_memory_bytes.map(HumanBytes)),
         ]
     });
-    format_table(["SERVICE", "HOST", "CONNECTIONS", "MESSAGES/S", "CPU CORES", "GATEWAYS"], rows)
+    format_table(
+        [
+            "SERVICE",
+            "HOST",
+            "CONNECTIONS",
+            "MESSAGES/S",
+            "CPU CORES",
+            "GATEWAYS",
+            "HOST FREE MEMORY",
+        ],
+        rows,
+    )
 }

@@ -82,6 +82,7 @@ pub fn check_host_support() -> Result<(), Refusal> {
 }
 
 fn probe_kernel() -> Result<()> {
+    anyhow::ensure!(is_x86_feature_detected!("xsave"), "the CPU lacks XSAVE");
     let userfaultfd = memory::create_userfaultfd().context("userfaultfd is unavailable")?;
     memory::enable_write_tracking(&userfaultfd).context("write tracking needs Linux 6.7")?;
     let pagemap = File::open("/proc/self/pagemap").context("/proc/self/pagemap is unavailable")?;

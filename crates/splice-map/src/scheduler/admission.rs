@@ -120,7 +120,8 @@ struct MovePlanner<'a, 'b> {
 
 impl<'a> MovePlanner<'a, '_> {
     fn plan_launch(&mut self, service: &'a ServiceRecord) {
-        let requested = service.spec.host.as_ref().map(|host| self.capacity.check_target(host, 0));
+        let requested =
+            service.spec.host.as_ref().map(|host| self.capacity.check_target(service, host, 0));
         let selection = match requested.or_else(|| self.select_former_host(service, 0).map(Ok)) {
             Some(result @ (Ok(_) | Err(Blocker::HostBudget(_) | Blocker::TransferBudget(_)))) => {
                 result
@@ -141,7 +142,7 @@ impl<'a> MovePlanner<'a, '_> {
     fn select_former_host(&self, service: &'a ServiceRecord, state_bytes: u64) -> Option<&'a str> {
         let mut hosts =
             service.iter_former_hosts().filter(|host| !self.observation.expects_power_off(host));
-        hosts.find_map(|host| self.capacity.check_target(host, state_bytes).ok())
+        hosts.find_map(|host| self.capacity.check_target(service, host, state_bytes).ok())
     }
 
     fn plan_replicas(
@@ -343,7 +344,7 @@ impl<'a> MovePlanner<'a, '_> {
         let state_bytes = self.observation.estimate_state_bytes(service);
         self.capacity.check_source(source_host, state_bytes)?;
         if let Some(host) = &record.request.to {
-            return self.capacity.check_target(host, state_bytes);
+            return self.capacity.check_target(service, host, state_bytes);
         }
         if record.departure.is_some()
             && let Some(host) = self.select_former_host(service, state_bytes)
@@ -355,13 +356,13 @@ impl<'a> MovePlanner<'a, '_> {
             && let Some(previous) = &service.previous_holder
             && previous.host != source_host
             && !self.observation.expects_power_off(&previous.host)
-            && let Ok(host) = self.capacity.check_target(&previous.host, state_bytes)
+            && let Ok(host) = self.capacity.check_target(service, &previous.host, state_bytes)
         {
             return Ok(host);
         }
         if let Some(host) = self.reservations.get_target(service.id())
             && service.recovery.withheld_start.is_none()
-            && let Ok(host) = self.capacity.check_target(host, state_bytes)
+            && let Ok(host) = self.capacity.check_target(service, host, state_bytes)
         {
             return Ok(host);
         }
@@ -447,7 +448,12 @@ impl<'a> MovePlanner<'a, '_> {
             let timeout_ms = (record.get_deadline_ms())
                 .filter(|_| record.has_cause(DepartureCause::Shutdown))
                 .map_or(timeout_ms, |deadline_ms| deadline_ms.saturating_sub(record.due_at_ms));
-            if self.observation.has_elapsed(record.due_at_ms, timeout_ms) {
+            let requested_host = record.request.to.as_ref().filter(|_| service.is_idle());
+            if let Some(reason) =
+                requested_host.and_then(|host| self.capacity.describe_unfit_host(service, host))
+            {
+                self.decisions.push(Decision::Refuse { move_id, reason });
+            } else if self.observation.has_elapsed(record.due_at_ms, timeout_ms) {
                 let blocker = self.describe_blocker(service, record);
                 let reason = format!("timed out after {timeout_ms} ms waiting for {blocker}");
                 self.decisions.push(Decision::Refuse { move_id, reason });

@@ -1,7 +1,7 @@
 //! The latest heartbeats, and what they say about each node.
 
 use rustc_hash::FxHashMap;
-use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
+use splice_api::{AgentHeartbeat, GatewayHeartbeat, HostRequirements, InstanceHeartbeat};
 use splice_proto::id::{Incarnation, InstanceId, MapVersion, ServiceId};
 
 use super::{SchedulerConfig, load::LoadTable};
@@ -35,6 +35,10 @@ pub(super) struct Heartbeats {
     pub unresponsive_ms: FxHashMap<InstanceId, u64>,
     /// The holders whose last reported interval between checkpoints deserves a warning.
     pub slow_checkpoint_intervals_ms: FxHashMap<InstanceId, u64>,
+    /// What each process image needs from its next host.
+    pub requirements: FxHashMap<InstanceId, HostRequirements>,
+    /// When each source last reported that its copy progresses.
+    pub copied_at_ms: FxHashMap<InstanceId, u64>,
     /// When an instance last reported a link from each gateway.
     pub linked_gateways: FxHashMap<Incarnation, u64>,
     /// When an instance last asked to join each service.
@@ -83,6 +87,7 @@ impl Heartbeats {
         self.gateways_listed_at_ms.clear();
         self.standbys.clear();
         self.linked_gateways.clear();
+        self.copied_at_ms.clear();
         self.agents.retain(|_, received| received.at_ms <= now_ms);
         self.instances.retain(|_, received| received.at_ms <= now_ms);
         for incarnations in self.gateways.values_mut() {
@@ -101,6 +106,8 @@ impl Heartbeats {
         self.agents.retain(|name, _| hosts.contains_key(name));
         self.instances.retain(|&instance_id, _| map.contains_instance(instance_id));
         self.unresponsive_ms.retain(|instance_id, _| self.instances.contains_key(instance_id));
+        self.requirements.retain(|id, _| self.instances.contains_key(id));
+        self.copied_at_ms.retain(|id, _| self.instances.contains_key(id));
         self.slow_checkpoint_intervals_ms.retain(|id, _| self.instances.contains_key(id));
 
         let previous = std::mem::take(&mut self.gateways_listed_at_ms);
@@ -247,7 +254,13 @@ impl<'a> Observation<'a> {
         (service.route.holder)
             .and_then(|holder| self.heartbeats.instances.get(&holder.instance_id))
             .and_then(|received| received.heartbeat.state_bytes)
+            .or_else(|| Some(self.get_requirements(service)?.memory_bytes))
             .unwrap_or(service.state_bytes)
+    }
+
+    /// Returns what the holder of `service` needs from its next host, if it is a process image.
+    pub fn get_requirements(&self, service: &ServiceRecord) -> Option<HostRequirements> {
+        self.heartbeats.requirements.get(&service.route.holder?.instance_id).copied()
     }
 
     fn is_gateway_silent_for(

@@ -191,6 +191,8 @@ impl Scheduler {
             }
             None => None,
         };
+        self.heartbeats.requirements.extend(heartbeat.requirements.map(|it| (instance_id, it)));
+        self.heartbeats.copied_at_ms.extend(heartbeat.is_copying.then_some((instance_id, now_ms)));
         if let Some(cause) = &heartbeat.move_blocker {
             self.measurements.blockers.insert(instance_id, cause.clone());
         }

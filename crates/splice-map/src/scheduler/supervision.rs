@@ -109,7 +109,9 @@ impl Observation<'_> {
             }
             MovePhase::Granted if !service.route.pending?.cancel_requested => {
                 let timeout_ms = self.config.grant_timeout_ms;
-                self.has_elapsed(status.granted_at_ms?, timeout_ms)
+                let source = status.source.as_ref().map(|source| source.instance_id);
+                let copied_at_ms = source.and_then(|id| self.heartbeats.copied_at_ms.get(&id));
+                self.has_elapsed(status.granted_at_ms.max(copied_at_ms.copied())?, timeout_ms)
                     .then(|| format!("the source did not release within {timeout_ms} ms"))?
             }
             MovePhase::Retiring

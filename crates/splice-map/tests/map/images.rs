@@ -1,7 +1,7 @@
 //! A holder that moves as a process image keeps its build.
 
 use splice_api::*;
-use splice_map::Command;
+use splice_map::{Command, SchedulerConfig};
 
 use crate::{fleet::*, revisions::build_reshuffle};
 
@@ -96,4 +96,82 @@ fn refused_image_falls_back_only_in_a_forced_move_of_a_program_that_allows_rollo
         assert_eq!(record.outcome == Some(MoveOutcome::Completed), force);
         assert_eq!(record.is_state_lost, !allows_rollouts);
     }
+}
+
+/// Returns a fleet whose image is on `h0`, and needs `avx2` and 2 GiB.
+fn create_fleet_with_hosts(hosts: &[(&str, u64)]) -> Fleet {
+    let mut fleet = Fleet::with_hosts(hosts.len() + 1, SchedulerConfig::default());
+    fleet.create_services(1, Some("h0"));
+    for (index, &(features, free_gib)) in (1..).zip(hosts) {
+        let load = AgentHeartbeat {
+            cpu_features: Some(features.to_owned().into()),
+            available_memory_bytes: Some(free_gib << 30),
+            ..AgentHeartbeat::default()
+        };
+        fleet.host_loads.insert(format!("h{index}"), load);
+    }
+    let cpu_features = ["avx", "avx2"].into_iter().collect();
+    let requirements = Some(HostRequirements { cpu_features, memory_bytes: 2 << 30 });
+    // A later heartbeat without a statement must not erase them.
+    for requirements in [requirements, None] {
+        send_heartbeat(&mut fleet, InstanceHeartbeat { requirements, ..Default::default() });
+    }
+    fleet.send_heartbeats();
+    fleet
+}
+
+fn send_heartbeat(fleet: &mut Fleet, heartbeat: InstanceHeartbeat) {
+    let holder_id = fleet.get_holder("s0").instance_id;
+    fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+}
+
+#[test]
+fn only_a_host_with_the_cpu_features_and_the_memory_is_selected() {
+    for fit_index in 0..6 {
+        let mut hosts = [("avx", 9), ("avx avx2", 1)].repeat(3);
+        hosts[fit_index] = ("avx avx2 avx512f", 3);
+        let target = create_fleet_with_hosts(&hosts).run_move(build_move("s0")).target.unwrap();
+        assert_eq!(target.host, format!("h{}", fit_index + 1));
+    }
+}
+
+#[test]
+fn move_to_an_unfit_host_is_refused_at_once_by_name() {
+    let mut fleet = create_fleet_with_hosts(&[("avx", 9), ("avx avx2", 1)]);
+    for (host, cause) in [
+        ("h1", "host h1 lacks the CPU features avx2"),
+        ("h2", "host h2 has 1024 MiB of free memory, and the image needs 2048 MiB"),
+    ] {
+        let move_id = fleet.request_move(MoveRequest { to: Some(host.into()), ..build_move("s0") });
+        fleet.tick_for(200);
+        assert_eq!(fleet.get_move(move_id).outcome, Some(MoveOutcome::Refused));
+        assert_contains(fleet.get_move(move_id).reason, cause);
+    }
+}
+
+#[test]
+fn move_without_a_fit_host_names_the_missing_features() {
+    let mut fleet = create_fleet_with_hosts(&[("avx", 9)]);
+    let move_id = fleet.request_move(build_move("s0"));
+    fleet.tick_for(2_000);
+    assert_contains(fleet.get_move(move_id).waiting_for, "host h1 lacks avx2");
+}
+
+#[test]
+fn grant_times_out_only_after_the_copy_has_stopped() {
+    let mut fleet = Fleet::with_service();
+    fleet.grant_move();
+    let timeout_ms = SchedulerConfig::default().grant_timeout_ms;
+    let holder_id = fleet.get_holder("s0").instance_id;
+    let is_cancelled = |fleet: &Fleet| {
+        let route = fleet.get_instance_view(holder_id).route.unwrap();
+        route.pending.is_none_or(|grant| grant.cancel_requested)
+    };
+    for _ in 0..3 {
+        fleet.tick_for(timeout_ms / 2);
+        send_heartbeat(&mut fleet, InstanceHeartbeat { is_copying: true, ..Default::default() });
+    }
+    assert!(!is_cancelled(&fleet));
+    fleet.tick_for(timeout_ms + 100);
+    assert!(is_cancelled(&fleet));
 }

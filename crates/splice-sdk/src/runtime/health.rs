@@ -2,13 +2,13 @@
 
 use std::{
     sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
+        Arc, LazyLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use splice_api::{HEARTBEAT_INTERVAL, InstanceHeartbeat, path};
+use splice_api::{HEARTBEAT_INTERVAL, HostRequirements, InstanceHeartbeat, path};
 use splice_client::ControlClient;
 use tokio::{
     sync::watch,
@@ -22,6 +22,27 @@ use crate::{
 
 /// The pause between two checks, unless the last one failed or control asks for heartbeats.
 const IDLE_CHECK_PAUSE: Duration = Duration::from_millis(1_500);
+
+/// Requirements are repeated at this interval, for a new leader.
+const REQUIREMENTS_INTERVAL: Duration = Duration::from_secs(10);
+/// A copy progresses if it has sent this much, which the exchanges of a stuck move do not reach.
+const MIN_PROGRESS_BYTES: u64 = 1 << 20;
+
+static REQUIREMENTS: LazyLock<watch::Sender<Option<HostRequirements>>> =
+    LazyLock::new(Default::default);
+/// What sources have sent ahead of their pauses since the last report of progress.
+pub(crate) static COPIED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Tells the scheduler which hosts can take this process's instance. Any thread may call it.
+pub fn set_host_requirements(requirements: HostRequirements) {
+    REQUIREMENTS.send_if_modified(|current| {
+        let is_close = current.is_some_and(|it| {
+            it.memory_bytes.abs_diff(requirements.memory_bytes) <= it.memory_bytes / 32
+        });
+        *current = current.filter(|_| is_close).or(Some(requirements));
+        !is_close
+    });
+}
 
 /// A check that the control thread starts and the event loop answers.
 #[derive(Default, Clone)]
@@ -49,6 +70,8 @@ impl HealthCheck {
         // Intervals are counted, not timed, so that a paused process does not resume as hung.
         let (mut unresponsive_ms, mut has_reported_failure) = (0, false);
         let (mut blocker, mut has_reported_blocker) = (REPORTED_BLOCKER.subscribe(), false);
+        let (mut requirements, mut reported_requirements) = (REQUIREMENTS.subscribe(), None);
+        let mut requirements_time = Instant::now();
         loop {
             self.is_pending.store(true, Ordering::Relaxed);
             if waker.wake().is_err() {
@@ -62,8 +85,17 @@ impl HealthCheck {
             let [failed_connection_count, failed_request_count] =
                 [&FAILED_CONNECTIONS, &FAILED_REQUESTS].map(ErrorCount::take_count);
             let has_errors = failed_connection_count > 0 || failed_request_count > 0;
-            if has_reported_failure || has_reported_blocker || has_errors || *should_send.borrow() {
+            let new_requirements = requirements.borrow_and_update().filter(|&it| {
+                Some(it) != reported_requirements
+                    || requirements_time.elapsed() >= REQUIREMENTS_INTERVAL
+            });
+            let is_copying = COPIED_BYTES.load(Ordering::Relaxed) >= MIN_PROGRESS_BYTES
+                && COPIED_BYTES.swap(0, Ordering::Relaxed) > 0;
+            let has_news = has_errors || is_copying || new_requirements.is_some();
+            if has_reported_failure || has_reported_blocker || has_news || *should_send.borrow() {
                 let heartbeat = InstanceHeartbeat {
+                    requirements: new_requirements,
+                    is_copying,
                     failed_connection_count,
                     failed_request_count,
                     move_blocker: has_reported_blocker.then_some(move_blocker),
@@ -73,7 +105,11 @@ impl HealthCheck {
                 match client.post(path::INSTANCE_HEARTBEAT).json(&heartbeat).send::<()>().await {
                     Ok(()) => {
                         (has_reported_failure, has_reported_blocker) =
-                            (unresponsive_ms > 0, is_blocked)
+                            (unresponsive_ms > 0, is_blocked);
+                        if new_requirements.is_some() {
+                            (reported_requirements, requirements_time) =
+                                (new_requirements, Instant::now());
+                        }
                     }
                     Err(error) => tracing::debug!(%error, "cannot send a heartbeat"),
                 }
@@ -87,6 +123,7 @@ impl HealthCheck {
                 tokio::select! {
                     _ = timeout(IDLE_CHECK_PAUSE, should_send.wait_for(|&is_set| is_set)) => {}
                     _ = blocker.changed() => {}
+                    _ = requirements.changed() => {}
                 }
             }
         }

@@ -10,6 +10,8 @@ mod probes;
 mod socket;
 pub(crate) mod token;
 
+pub(crate) use health::COPIED_BYTES;
+pub use health::set_host_requirements;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use token::EventSource;

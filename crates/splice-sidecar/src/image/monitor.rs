@@ -1,4 +1,4 @@
-//! Finds the causes for which a move would be refused, so that operators see them beforehand.
+//! Finds what a move would need, and the causes for which it would be refused, before it is tried.
 
 use std::{
     io,
@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splice_image::{Program, Waker};
+use splice_image::{HostRequirements, Program, Waker};
 
 use crate::network::{DirectConnections, Peer};
 
@@ -29,8 +29,10 @@ impl RefusalMonitor {
         let ((change_sender, changes), (_stop_sender, stop)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("refusal-monitor".into()).spawn(move || {
             let (mut reported_cause, mut interval) = (None, MIN_SCAN_INTERVAL / 10);
+            report_requirements(&program);
             while stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
                 let start_time = Instant::now();
+                report_requirements(&program);
                 let cause = describe_causes(
                     &program,
                     direct.list_blocking_peers(DIRECT_CONNECTION_TIMEOUT),
@@ -49,6 +51,12 @@ impl RefusalMonitor {
     pub fn poll_change(&self) -> Option<Option<String>> {
         self.changes.try_iter().last()
     }
+}
+
+fn report_requirements(program: &Program) {
+    let HostRequirements { cpu_features, memory_bytes } = program.get_requirements();
+    let cpu_features = cpu_features.iter().collect();
+    splice_sdk::set_host_requirements(splice_api::HostRequirements { cpu_features, memory_bytes });
 }
 
 fn describe_causes(program: &Program, peers: Vec<Peer>) -> Option<String> {

@@ -37,7 +37,15 @@ struct StockServer {
 const SERVERS: [StockServer; 2] = [
     StockServer {
         name: "Redis",
-        command: &["redis-server", "--bind", "127.0.0.1", "--port", "{port}", "--protected-mode", "no"],
+        command: &[
+            "redis-server",
+            "--bind",
+            "127.0.0.1",
+            "--port",
+            "{port}",
+            "--protected-mode",
+            "no",
+        ],
         request: "INCR count\r\n",
         last_line_prefix: ":",
         format_reply: |count| format!(":{count}\r\n"),
@@ -65,7 +73,8 @@ pub async fn move_stock_server(directory: &Path) -> Result<()> {
         return Ok(());
     };
     println!("Moving {}, unmodified, while a client checks every reply", server.name);
-    let arguments = ClusterArguments { overrides: Default::default(), binaries: Binaries::default() };
+    let arguments =
+        ClusterArguments { overrides: Default::default(), binaries: Binaries::default() };
     let counts = NodeCounts { gateways: 1, hosts: 2, control_nodes: 1 };
     let (_block, cluster) = arguments.start_cluster(directory, counts, &[]).await?;
     let client = create_operator_client(directory)?;
@@ -90,7 +99,9 @@ pub async fn move_stock_server(directory: &Path) -> Result<()> {
         }
         Ok(())
     };
-    tokio::try_join!(send_requests, async { run_moves(&client).await.map(|()| has_moved.set(true)) })?;
+    tokio::try_join!(send_requests, async {
+        run_moves(&client).await.map(|()| has_moved.set(true))
+    })?;
     println!("  {count} correct replies on one connection\n");
     Ok(())
 }

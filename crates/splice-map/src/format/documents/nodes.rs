@@ -173,6 +173,8 @@ define_layouts! {
         is_stopping_instances: bool,
         #[serde(with = "As::<crate::Since4>")]
         expects_power_off: bool,
+        #[serde(with = "As::<crate::Since5>")]
+        cpu_features: Option<CpuFeatures>,
     }
 
     struct GatewayHeartbeat {
@@ -206,6 +208,8 @@ define_layouts! {
         finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
         #[serde(with = "As::<crate::Since5>")]
         outbound_connection_counts: std::collections::BTreeMap<ServiceId, u64>,
+        #[serde(with = "As::<crate::Since5>")]
+        peer_address: Option<SocketAddr>,
     }
 
     struct ListenError {
@@ -227,5 +231,14 @@ define_layouts! {
         failed_request_count: u64,
         #[serde(with = "As::<Since3>")]
         move_blocker: Option<String>,
+        #[serde(with = "As::<crate::Since5<Option<Stored>>>")]
+        requirements: Option<HostRequirements>,
+        #[serde(with = "As::<crate::Since5>")]
+        is_copying: bool,
+    }
+
+    struct HostRequirements {
+        cpu_features: CpuFeatures,
+        memory_bytes: u64,
     }
 }
