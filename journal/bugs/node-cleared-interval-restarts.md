@@ -17,3 +17,5 @@ made. An independent tester of that change, a model, found that it broke healthy
 
 **Tests:** `tests/known_bugs/scripts/node_ended_module_timer_restarts.py`, which is expected to fail. The healthy programs are in
 `sdk/typescript/test/repeated-timeouts.test.ts`.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

@@ -14,3 +14,5 @@ The fix stays, because the target cannot tell that table from a changed one, and
 `tests/known_bugs/scripts/node_slow_scan_closes_clients.py` shows the cost.
 
 **Test:** `sdk/typescript/test/scan-limits.test.ts`. Its cases also fail once the limits of 6 s and 524,288 values are removed.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

@@ -10,3 +10,5 @@
 reply again (`bugs/node-old-promise-is-lost.md`), which is worse than a refusal that names the line.
 
 **Test:** `tests/known_bugs/scripts/node_harmless_promise_refuses_moves.py`, which is expected to fail.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

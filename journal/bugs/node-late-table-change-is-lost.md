@@ -11,3 +11,5 @@
 **Status:** Open, as are a package's variables and state that looks like a cache. Both normally differ between healthy processes, so a comparison would refuse most programs.
 
 **Test:** `tests/known_bugs/scripts/node_late_table_change_is_lost.py`, which is expected to fail.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

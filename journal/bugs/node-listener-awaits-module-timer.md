@@ -16,3 +16,5 @@ source. That relied on recognizing ended loops, which failed (`bugs/node-cleared
 
 **Test:** `sdk/typescript/test/background-timers.test.ts`. `tests/known_bugs/scripts/node_listener_awaits_module_loop.py`
 shows what remains.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

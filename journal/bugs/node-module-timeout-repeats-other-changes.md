@@ -27,3 +27,5 @@ regressions against release 0.3.0, so it is undone:
 
 **Test:** `sdk/typescript/test/background-timers.test.ts`. `tests/known_bugs/scripts/node_module_timeout_repeats_changes.py`
 shows what remains.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

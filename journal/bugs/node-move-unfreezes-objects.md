@@ -13,3 +13,5 @@
 **Status:** Open. The target cannot tell when its own startup has finished with an object.
 
 **Tests:** `tests/known_bugs/scripts/node_move_unfreezes_objects.py` shows it. `sdk/typescript/test/moved-values.test.ts` guards against both attempts.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

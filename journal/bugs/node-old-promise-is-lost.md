@@ -19,3 +19,5 @@ A wait that the target would start again now refuses moves too.
 **Still open:** A package's own pending promise looks the same for a job and for its idle loop, which every connected client of a database has. One of a connection listener is repeated by the target unless a guard skips it, and promises have no identity across processes by which to check that. Refusing either kind would refuse healthy programs, as `bugs/node-harmless-promise-refuses-moves.md` shows for a narrower rule. `tests/known_bugs/scripts/node_move_abandons_waits.py` shows both.
 
 **Test:** `sdk/typescript/test/old-promises.test.ts`.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

@@ -11,3 +11,5 @@
 **Still open:** A cipher's and a decoder's state is in native memory that no API reads, and refusing each such object would also refuse a decoder that keeps no state. The inspector could read the other three. That was not attempted, for lack of time.
 
 **Test:** `sdk/typescript/test/moved-values.test.ts`. `tests/known_bugs/scripts/node_unread_values_are_lost.py` shows what remains.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

@@ -11,3 +11,5 @@
 **Status:** Open.
 
 **Test:** `tests/known_bugs/scripts/node_unread_values_are_lost.py`, which is expected to fail.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

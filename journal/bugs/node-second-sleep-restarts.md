@@ -13,3 +13,5 @@ that deadline. It missed two waits on one line. It also relied on the undo of la
 **Status:** Open.
 
 **Test:** `tests/known_bugs/scripts/node_second_sleep_restarts.py`, which is expected to fail.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

@@ -14,3 +14,5 @@ although release 0.3.0 moved it exactly, so the change is undone. A program with
 
 **Tests:** `tests/known_bugs/scripts/node_state_reference_becomes_copy.py`, which is expected to fail. "restore may empty state although snapshot has returned it" in
 `sdk/typescript/test/moved-values.test.ts` guards against the attempt.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

@@ -16,3 +16,5 @@ the startup awaits.
 
 **Test:** `sdk/typescript/test/processes.test.ts`. `tests/known_bugs/scripts/known_target_takes_queue_jobs.py` shows
 what remains.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.

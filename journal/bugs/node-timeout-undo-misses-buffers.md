@@ -13,3 +13,5 @@ reverted with that. It has not been tested alone.
 **Status:** Open.
 
 **Test:** `tests/known_bugs/scripts/node_timeout_undo_misses_buffers.py`, which is expected to fail.
+
+**Since 0.5.0** [a process image](../adapter-images.md) replaces this mechanism and its tests: see `tests/test_node_images.py`.
