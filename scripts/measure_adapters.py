@@ -53,8 +53,10 @@ def run_stock_server(command: list[str]) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def run_movable_server(cluster: Cluster, kind: str, command: list[str]) -> Iterator[str]:
-    yield create_chat_service(cluster, "chat", kind, command)
+def run_movable_server(
+    cluster: Cluster, kind: str, command: list[str], is_declared: bool = False
+) -> Iterator[str]:
+    yield create_chat_service(cluster, "chat", kind, command, is_declared)
     cluster.run_command("service", "delete", "chat")
 
 
@@ -92,11 +94,13 @@ def compare_rates(cluster: Cluster, project: Project, framework: Framework) -> N
         )
 
 
-def measure_pause(cluster: Cluster, name: str, kind: str, command: list[str]) -> None:
+def measure_pause(
+    cluster: Cluster, name: str, kind: str, command: list[str], is_declared: bool
+) -> None:
     """Print the longest gap that a client sees in each move, with one message always in flight."""
     pauses_ms = []
     with (
-        run_movable_server(cluster, kind, command) as address,
+        run_movable_server(cluster, kind, command, is_declared) as address,
         run_chat_clients(kind, address, PAUSE_TRAFFIC) as read_report,
     ):
         time.sleep(WARM_UP_S)
@@ -114,10 +118,12 @@ def measure_pause(cluster: Cluster, name: str, kind: str, command: list[str]) ->
 
 def measure_pauses(cluster: Cluster, project: Project, framework: Framework) -> None:
     command = project.install_program(framework.movable_source)
-    measure_pause(cluster, framework.name, framework.client_kind, command)
+    for transfer in ("image", "declared"):
+        name = f"{framework.name}, {transfer}"
+        measure_pause(cluster, name, framework.client_kind, command, transfer == "declared")
     if framework.name == "fastapi":
         command = enable_restarts_ahead(command)
-        measure_pause(cluster, "fastapi with restarts_ahead", framework.client_kind, command)
+        measure_pause(cluster, "fastapi with restarts_ahead", framework.client_kind, command, True)
 
 
 def main() -> None:

@@ -198,8 +198,9 @@ def test_refused_image_falls_back_to_declared_state_only_if_forced(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     with run_service(cluster, "watching", allowsRollouts=True) as client:
-        evaluate(client, f"void fs.watch({json.dumps(str(tmp_path))})")
-        assert "inotify" in cluster.run_command("move", "watching", check=False).stderr
+        os.mkfifo(tmp_path / "pipe")
+        evaluate(client, f"fs.openSync({json.dumps(str(tmp_path / 'pipe'))}, 'r+')")
+        assert "named pipe" in cluster.run_command("move", "watching", check=False).stderr
         assert count_messages(client) == [2, 3]
         cluster.run_command("move", "watching", "--force")
         assert count_messages(client) == [3, 1]

@@ -18,6 +18,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -39,6 +40,8 @@ class Program:
     refusal: str | None = None
     # Without it the service has no namespaces, so that each move transfers the declared state.
     is_image: bool = False
+    # With `is_image`, a second move deploys a revision, and so transfers the declared state.
+    has_rollout: bool = False
 
 
 class TranscriptMismatchError(AssertionError):
@@ -93,6 +96,10 @@ class MovableServer:
             self._check_failed_move(failing_restore.REASON)
             self.abort_file.unlink()
         self.cluster.run_command("move", self.program.name)
+        if self.program.has_rollout:
+            variable = f"--set-env=REVISION={time.monotonic()}"
+            self.cluster.run_command("service", "update", self.program.name, variable)
+            self.cluster.run_command("move", self.program.name)
 
     def _check_failed_move(self, cause: str) -> None:
         arguments = ("move", self.program.name, "--max-attempts=1")

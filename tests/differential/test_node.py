@@ -20,13 +20,13 @@ def build_program(name: str, *arguments: str) -> Program:
 PATTERNS = [
     *("closure-counter", "closure-array", "module-rooms", "module-bus", "module-factory"),
     *("private-field", "package-object", "instance-field", "loop-variable", "package-timer"),
-    *("child", "worker", "recovery-flag"),
+    *("child", "worker", "recovery-flag", "closure-id", "upstream", "queue"),
 ]
 
 
 @pytest.mark.parametrize(
     "name",
-    ["recovery", "fastify", "yjs", "graphql", "chat", *(f"patterns {it}" for it in PATTERNS)],
+    ["recovery", "fastify", "yjs", "graphql", "chat", "ws", *(f"patterns {it}" for it in PATTERNS)],
 )
 def test_image_stays_exact(cluster: Cluster, tmp_path: Path, name: str) -> None:
     program = build_program(*name.split())
@@ -37,12 +37,21 @@ def test_image_stays_exact(cluster: Cluster, tmp_path: Path, name: str) -> None:
 @pytest.mark.parametrize(
     "name",
     [
-        *("messaging redis", "messaging ioredis", "recovery", "ws ported", "fastify", "yjs"),
+        *("messaging redis", "recovery", "ws ported", "fastify", "yjs"),
         *("chat ported", "patterns rebuilt", "patterns recovery-flag"),
     ],
 )
 def test_declared_state_stays_exact(cluster: Cluster, tmp_path: Path, name: str) -> None:
     compare_transcripts(cluster, build_program(*name.split()), tmp_path)
+
+
+@pytest.mark.parametrize("name", ["messaging redis", "messaging ioredis", "ws ported"])
+def test_redis_connections_stay_exact_through_images_and_rollouts(
+    cluster: Cluster, tmp_path: Path, name: str
+) -> None:
+    program = build_program(*name.split())
+    program = replace(program, name=f"both-{program.name}", is_image=True, has_rollout=True)
+    compare_transcripts(cluster, program, tmp_path)
 
 
 def test_subscription_of_graphql_refuses_a_declared_transfer(
