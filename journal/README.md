@@ -27,6 +27,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The process image engine, CRIU and the prototype](image-engine.md)
 - [An image is exact, or it is refused](image-exactness.md)
 - [Namespaces for an unmodified server, without root](child-namespaces.md)
+- [UDP flows to an unmodified server](udp-forward.md)
 - [Outbound connections in a session of the process](outbound-sessions.md)
 - [A process image through the existing handover, and the baseline for images](image-handover.md)
 - [The working directory of a process image](image-working-directory.md)
@@ -39,6 +40,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 
 - [The gateway's core](gateway-core.md)
 - [The gateway's event loop](gateway-event-loop.md)
+- [Flows of plain UDP](udp-flows.md)
 - [Sharing a gateway's capacity](gateway-admission.md)
 - [Reconnect waves](reconnect-waves.md)
 - [Moves after a gateway's loss](gateway-loss.md)

@@ -93,6 +93,7 @@
 - [An HTTP/3 request that preceded SETTINGS reached another service](early-http3-request.md)
 - [After an early status 200, a lost upload ended with a clean close](early-response-hides-lost-upload.md)
 - [An election during an outage fenced live holders without agents](election-shortened-outage-timeout.md)
+- [An image lost an empty datagram after an aborted freeze](empty-datagram-after-aborted-freeze.md)
 - [A new, empty control cluster reset every client before the restore could run](empty-control-cluster.md)
 - [After a restore, a host with an empty disk ended the wait for revocations](empty-host-admits-revoked-key.md)
 - [An evacuation counted lost services as moved](evacuation-counts-lost-service.md)

@@ -1,0 +1,9 @@
+# An image lost an empty datagram after an aborted freeze
+
+A freeze reads a socket's queue with `MSG_PEEK` and `SO_PEEK_OFF`. An empty datagram does not advance the offset, so the kernel marks it at
+its first peek, and skips it from then on. After an abort, the next freeze did not see it. The program's own peek had the same effect.
+
+A UDP queue that has an empty datagram is now read for real and filled again, which gives fresh packets. Other queues are still only peeked at.
+A Unix socket pair keeps the limit, because only its peer can refill it.
+
+Test: `case_empty_udp_datagrams` in `crates/splice-image/tests/images/cases.py`.
