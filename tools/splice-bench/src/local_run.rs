@@ -99,7 +99,10 @@ impl LocalBenchmark {
             let topology = block.create_topology(counts, pool_size)?;
             return Ok((Network::Loopback(block), topology));
         }
-        let topology = namespace::create_topology(directory, counts, pool_size)?;
+        let mut topology = namespace::create_topology(directory, counts, pool_size)?;
+        if size.has_evacuations() {
+            namespace::enable_evacuation(directory, &mut topology)?;
+        }
         let lab = namespace::create_network(directory, &topology, LAB_CLIENT_GROUP_COUNT)?;
         namespace::enter_namespace(&lab.operator_namespace)?;
         Ok((Network::Lab(lab), topology))

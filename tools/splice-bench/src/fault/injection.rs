@@ -52,7 +52,7 @@ impl<'a> Injection<'a> {
         let instance_pids =
             instances.filter(|(host, pid)| machine.has_instance(host, *pid)).map(|(_, pid)| *pid);
         match fault.kind {
-            GatewayCrash | ControlCrash => {
+            GatewayCrash | GatewayEvacuate | ControlCrash => {
                 killed_nodes.extend(nodes.filter(|name| machine.kill_node(name)).cloned());
             }
             HostCrash => {

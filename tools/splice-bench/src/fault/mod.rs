@@ -3,6 +3,7 @@
 //! The driver chooses each fault's targets and announces it to the coordinator. It injects the
 //! fault itself or, on several machines, orders each to inject it into its own processes.
 
+mod evacuation;
 mod host_loss;
 mod injection;
 mod machine_loss;
@@ -131,9 +132,9 @@ impl<'a> FaultRunner<'a> {
 
     /// Names the faults that would wait for a handover which the driver cannot see.
     pub fn list_skipped_fields(&self) -> Vec<String> {
-        let name_field = |(index, fault): (usize, &Fault)| match fault.kind {
+        let name_field = |(index, fault): (usize, &Fault)| match () {
+            _ if self.is_skipped(fault) => Some(format!("faults[{index}]")),
             _ if self.can_watch_handovers(fault) => None,
-            FaultKind::DestinationCrash => Some(format!("faults[{index}]")),
             _ => fault.on.map(|_| format!("faults[{index}].on")),
         };
         self.faults.iter().enumerate().filter_map(name_field).collect()
@@ -145,7 +146,7 @@ impl<'a> FaultRunner<'a> {
         let has_fired = |index: usize, fault: &Fault| {
             let mut occurrences = records.iter().filter(|record| record.fault_index == Some(index));
             if !is_instance_fault(fault.kind) {
-                return occurrences.next().is_some();
+                return occurrences.next().is_some() || self.is_skipped(fault);
             }
             let hit_count: usize = occurrences.map(|record| record.targets.instances.len()).sum();
             hit_count >= self.count_instance_targets(index) || self.is_skipped(fault)
@@ -200,7 +201,7 @@ impl<'a> FaultRunner<'a> {
         &self,
         index: usize,
         targets: Targets,
-        handover: Option<Handover>,
+        mut handover: Option<Handover>,
     ) -> Result<()> {
         let fault = &self.faults[index];
         if let Injector::Remote(orders, _) = &self.injector {
@@ -220,6 +221,11 @@ impl<'a> FaultRunner<'a> {
         self.clock.sleep_until(fault.at_s).await;
         let injection = match self.injector {
             Injector::Local(machine) => {
+                if fault.kind == FaultKind::GatewayEvacuate {
+                    // The handover of `on` continues during the evacuation.
+                    handover = None;
+                    evacuation::evacuate_gateways(self.scenario, &targets.nodes).await?;
+                }
                 Some(Injection::apply(machine, index, fault, &targets).await?)
             }
             _ => None,
@@ -249,7 +255,7 @@ impl<'a> FaultRunner<'a> {
     async fn wait_for_restart(&self, kind: FaultKind, targets: &Targets) -> Result<()> {
         let scenario = self.scenario;
         match kind {
-            FaultKind::GatewayCrash | FaultKind::ZoneCrash => {
+            FaultKind::GatewayCrash | FaultKind::GatewayEvacuate | FaultKind::ZoneCrash => {
                 let nodes = scenario.topology.nodes.iter();
                 for node in nodes.filter(|node| targets.nodes.contains(&node.name)) {
                     while fetch_page(node.metrics_address(), "/ready").await.is_err() {
@@ -310,7 +316,10 @@ impl<'a> FaultRunner<'a> {
     ) -> usize {
         let Targets { gateways, services, .. } = targets.clone();
         let share = fault_index.map_or(0.0, |index| self.faults[index].share);
-        let scope = FaultScope { kind, gateways, services, share };
+        // To its clients an evacuation is an upgrade: one stall, and no excuse for a reset.
+        let is_evacuation = kind == FaultKind::GatewayEvacuate;
+        let scope_kind = if is_evacuation { FaultKind::GatewayUpgrade } else { kind };
+        let scope = FaultScope { kind: scope_kind, gateways, services, share };
         let has_scope = !(scope.gateways.is_empty() && scope.services.is_empty());
         let id = has_scope.then(|| self.coordinator.begin_fault(scope));
         let (targets, start_s) = (targets.clone(), self.clock.read_seconds());
@@ -342,7 +351,12 @@ impl<'a> FaultRunner<'a> {
     }
 
     fn is_skipped(&self, fault: &Fault) -> bool {
-        fault.kind == FaultKind::DestinationCrash && !self.can_watch_handovers(fault)
+        match fault.kind {
+            FaultKind::DestinationCrash => !self.can_watch_handovers(fault),
+            // Only the lab has addresses that the harness can move.
+            FaultKind::GatewayEvacuate => matches!(self.injector, Injector::Remote(..)),
+            _ => false,
+        }
     }
 
     /// No machine sees another's handovers, and a plain server does not know of its own.
@@ -366,7 +380,9 @@ fn get_duration_s(fault: &Fault) -> Option<f64> {
         // The cluster replaces a crashed instance by itself, without waiting for `for_s`.
         FaultKind::SourceCrash | FaultKind::DestinationCrash => Some(0.0),
         FaultKind::BackendCut | FaultKind::Rebind => Some(fault.for_s.unwrap_or_default()),
-        FaultKind::GatewayUpgrade => Some(fault.for_s.unwrap_or(DEFAULT_UPGRADE_DURATION_S)),
+        FaultKind::GatewayUpgrade | FaultKind::GatewayEvacuate => {
+            Some(fault.for_s.unwrap_or(DEFAULT_UPGRADE_DURATION_S))
+        }
         _ => fault.for_s,
     }
 }

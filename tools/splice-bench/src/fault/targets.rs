@@ -85,8 +85,8 @@ pub async fn draw_targets(
 pub fn draw_gateways(scenario: &Scenario, fault_index: usize) -> Option<Targets> {
     use FaultKind::*;
     let fault = &scenario.size().faults[fault_index];
-    let (GatewayCrash | GatewayPause | GatewayUpgrade | MapDelay | ControlPartition | BackendCut
-    | LinkNoise) = fault.kind
+    let (GatewayCrash | GatewayPause | GatewayUpgrade | GatewayEvacuate | MapDelay
+    | ControlPartition | BackendCut | LinkNoise) = fault.kind
     else {
         return None;
     };

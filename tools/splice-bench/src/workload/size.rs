@@ -42,10 +42,14 @@ pub struct Size {
 }
 
 impl Size {
+    pub fn has_evacuations(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::GatewayEvacuate)
+    }
+
     /// Returns whether a run on one machine needs the namespace lab, which alone can drop the resets
-    /// of killed processes.
+    /// of killed processes, and move a public address.
     pub fn needs_lab(&self) -> bool {
-        self.faults.iter().any(|fault| fault.kind == FaultKind::ZoneCrash)
+        self.has_evacuations() || self.faults.iter().any(|fault| fault.kind == FaultKind::ZoneCrash)
     }
 }
 
@@ -231,6 +235,7 @@ pub enum FaultKind {
     HostPause,
     ZoneCrash,
     ZonePause,
+    GatewayEvacuate,
 }
 
 /// The step of a handover that triggers a fault.
