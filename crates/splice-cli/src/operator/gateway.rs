@@ -1,5 +1,7 @@
 //! The operator subcommands of `splice gateway`.
 
+pub mod evacuation;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +31,8 @@ pub enum GatewayCommand {
     List,
     /// Stop gateways from accepting clients, and wait until their connections have ended.
     Drain(DrainArguments),
+    /// Pass gateways' connections and public addresses to other machines, so that they can be powered off.
+    Evacuate(evacuation::EvacuateArguments),
     /// End a drain, so that the gateway accepts clients again.
     Uncordon(GatewayName),
     /// Assert that a lost gateway's process has exited, so that takeovers stop waiting for it.
@@ -71,6 +75,7 @@ pub async fn run_command(session: &Session, command: GatewayCommand) -> Result<(
             output.print_response(client.get(path::GATEWAYS), format_gateways).await
         }
         GatewayCommand::Drain(arguments) => drain_gateways(session, arguments).await,
+        GatewayCommand::Evacuate(arguments) => evacuation::run_command(session, arguments).await,
         GatewayCommand::Uncordon(GatewayName { name }) => {
             let committed =
                 client.delete(fill_parameter(path::GATEWAY_DRAIN, &name)).send().await?;

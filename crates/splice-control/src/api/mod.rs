@@ -28,6 +28,7 @@ mod call;
 mod cluster;
 mod dashboard;
 mod diagnostics;
+mod evacuations;
 mod issuance;
 mod keys;
 mod moves;
@@ -119,6 +120,8 @@ fn register_endpoints() -> Registry {
             Delete GATEWAY nodes::remove_gateway, "Remove a gateway that has exited";
             Put GATEWAY_DRAIN nodes::start_drain, "Stop a gateway from accepting clients";
             Put GATEWAY_PACED_DRAIN nodes::start_paced_drain, "Drain a gateway and close its connections";
+            Post GATEWAY_EVACUATION evacuations::start_evacuation, "Pass a gateway's connections to another";
+            Get GATEWAY_EVACUATION evacuations::get_evacuation, "Read a gateway's latest evacuation";
             Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
 
             Post BANS bans::add_bans, "Refuse client prefixes, and reset their connections";

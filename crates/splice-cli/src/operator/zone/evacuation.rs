@@ -6,13 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Serialize;
 use splice_api::{
-    Committed, EvacuateRequest, Gateway, Host, Operation, OperationId, OperationPlan,
+    Committed, EvacuateRequest, Gateway, GatewayEvacuationRequest, Host, Operation, OperationId,
+    OperationPlan,
     path::{self, fill_parameter},
 };
 
 use super::{ZoneName, ZoneNodes, list_nodes};
 use crate::operator::{
-    gateway::{count_connections, run_drains},
+    gateway::{count_connections, evacuation::evacuate_gateways, run_drains},
     host::cancel_evacuations,
     loss::print_completion,
     operation::{OperationOptions, format_dry_run, format_operation},
@@ -171,12 +172,23 @@ async fn update_operations(
     Ok(())
 }
 
-/// Returns once no gateway of `gateways` has a connection.
+/// Returns once no gateway of `gateways` has a connection. Without `close_over`, those that can pass
+/// theirs to another zone do so.
 async fn empty_gateways(
     session: &Session,
     gateways: Vec<Gateway>,
     close_over: Option<Duration>,
 ) -> Result<Vec<Gateway>> {
+    let has_peer_port =
+        |it: &&Gateway| it.load.as_ref().is_some_and(|load| load.peer_address.is_some());
+    let movable =
+        gateways.iter().filter(has_peer_port).filter(|it| it.is_live && close_over.is_none());
+    let names = Vec::from_iter(movable.map(|gateway| gateway.name.clone()));
+    let excluded_gateways = gateways.iter().map(|gateway| gateway.name.clone()).collect();
+    let request = GatewayEvacuationRequest { excluded_gateways, ..Default::default() };
+    evacuate_gateways(session, &names, &request)
+        .await
+        .context("--close-over would close the connections instead")?;
     run_drains(session, &gateways, close_over, true).await
 }
 

@@ -1,0 +1,119 @@
+//! Relays an operator's calls about an evacuation to the gateway, which runs it.
+
+use std::time::Duration;
+
+use splice_api::{
+    ApiError, ErrorCode, EvacuationCall, Gateway, GatewayEvacuation, GatewayEvacuationRequest,
+};
+use splice_peer::{PeerConnection, Protocol};
+use tokio::time::timeout;
+
+use super::{
+    body::{Json, NoBody},
+    call::{Call, JsonResult},
+};
+use crate::leader_request::LeaderRequest;
+
+/// The gateway first asks its instances, its helper and the target.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
+
+pub(super) async fn start_evacuation(
+    call: Call,
+    request: GatewayEvacuationRequest,
+) -> JsonResult<GatewayEvacuation> {
+    let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+    let source = find_gateway(&gateways, &call.parameter)?;
+    get_peer_address(source)?;
+    // The target of a running evacuation may be silent by now.
+    let target = select_target(&gateways, source, &request)
+        .and_then(|target| Ok((target.name.clone(), get_peer_address(target)?)));
+    let (target, target_address) = match target {
+        Ok(target) => target,
+        Err(error) => {
+            let status = send_call(&call, source, EvacuationCall::GetStatus).await.ok();
+            let is_running =
+                |it: &GatewayEvacuation| it.state == splice_api::GatewayEvacuationState::Running;
+            return status.filter(is_running).map(|it| Json::new(&it)).ok_or(error);
+        }
+    };
+    let start = EvacuationCall::Start { target, target_address, dry_run: request.dry_run };
+    Ok(Json::new(&send_call(&call, source, start).await?))
+}
+
+pub(super) async fn get_evacuation(call: Call, _: NoBody) -> JsonResult<GatewayEvacuation> {
+    let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+    let source = find_gateway(&gateways, &call.parameter)?;
+    Ok(Json::new(&send_call(&call, source, EvacuationCall::GetStatus).await?))
+}
+
+async fn send_call(
+    call: &Call,
+    gateway: &Gateway,
+    message: EvacuationCall,
+) -> Result<GatewayEvacuation, ApiError> {
+    let (name, address) = (&gateway.name, get_peer_address(gateway)?);
+    let exchange_messages = async {
+        let credentials = &call.node.certificates.credentials;
+        let mut peer =
+            PeerConnection::dial_gateway(credentials, name, address, Protocol::EvacuationCall)
+                .await?;
+        peer.sender.send_message(&serde_json::to_string(&message)?).await?;
+        let answer: String = timeout(ANSWER_TIMEOUT, peer.receiver.receive_message()).await??;
+        anyhow::Ok(serde_json::from_str::<Option<_>>(&answer)?)
+    };
+    let answer = exchange_messages.await.map_err(|error| {
+        ApiError::new(ErrorCode::Unavailable, format!("gateway {name} does not answer: {error:#}"))
+    })?;
+    answer.ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::NotFound,
+            format!("gateway {name} has had no evacuation since its start"),
+        )
+    })
+}
+
+fn find_gateway<'a>(gateways: &'a [Gateway], name: &str) -> Result<&'a Gateway, ApiError> {
+    let gateway = gateways.iter().find(|gateway| gateway.name == name);
+    gateway
+        .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("gateway {name} does not exist")))
+}
+
+fn get_peer_address(gateway: &Gateway) -> Result<std::net::SocketAddr, ApiError> {
+    let (code, problem) = match gateway.load.as_ref().map(|load| load.peer_address) {
+        Some(Some(address)) => return Ok(address),
+        Some(None) => (ErrorCode::Refused, "has no [evacuation] table in its configuration"),
+        // A new leader has not heard from it yet.
+        None if gateway.is_live => (ErrorCode::Unavailable, "has not sent a heartbeat yet"),
+        None => (ErrorCode::Refused, "is silent"),
+    };
+    Err(ApiError::new(code, format!("gateway {} {problem}", gateway.name)))
+}
+
+fn select_target<'a>(
+    gateways: &'a [Gateway],
+    source: &Gateway,
+    request: &GatewayEvacuationRequest,
+) -> Result<&'a Gateway, ApiError> {
+    let refuse = |message| ApiError::new(ErrorCode::Refused, message);
+    let find_problem = |target: &Gateway| match () {
+        () if target.name == source.name => Some("is the gateway to evacuate"),
+        () if target.group != source.group => Some("belongs to another group"),
+        () if !target.is_live => Some("is silent"),
+        () if target.is_draining => Some("is draining"),
+        () => None,
+    };
+    if let Some(name) = &request.to {
+        let target = find_gateway(gateways, name)?;
+        return find_problem(target)
+            .map_or(Ok(target), |it| Err(refuse(format!("gateway {name} {it}"))));
+    }
+    let candidates = (gateways.iter())
+        .filter(|it| find_problem(it).is_none() && !request.excluded_gateways.contains(&it.name))
+        .filter_map(|it| Some((it, it.load.as_ref().filter(|load| load.peer_address.is_some())?)));
+    let target =
+        candidates.min_by_key(|(_, load)| (load.profile.public_ips.len(), load.connection_count));
+    target.map(|(gateway, _)| gateway).ok_or_else(|| {
+        let group = &source.group;
+        refuse(format!("group {group} has no other live gateway with an [evacuation] table that accepts clients"))
+    })
+}
