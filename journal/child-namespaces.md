@@ -26,7 +26,7 @@ every instance would add a process and a copy of the mount table to each. `SPLIC
 ## Root keeps some capabilities
 
 The design gave the server no capability and a nonzero uid. Under a root agent that breaks nginx, ngIRCd and Mumble, which change
-their user, and every program that reads another user's file. So ids map to themselves, and root keeps ten capabilities over files
+their user, and every program that reads another user's file. So ids map to themselves, and root keeps eleven capabilities over files
 and users. It has none over a namespace, and `no_new_privs` stops `execve` from adding any. Any other user has none at all.
 
 ## The working directory's path
@@ -55,6 +55,12 @@ The prototype let nftables decide whether the server itself listens on the desti
 The rules are encoded by hand, in 200 lines. The crates for nftables need libnftnl or libclang, and the `nft` program may be absent.
 
 `Route` in `outbound_tcp.rs` is where a connection through a gateway would branch off.
+
+## Differences that remain
+
+A second interface with the server's address would let programs find one, and was left out. That address, and any fixed MAC address, is the same in every
+instance. A library that derives a node id from them would then produce duplicates silently, where it now fails or takes a random id.
+Other users' ids, root's rights over the host and setuid programs cannot be given to a user namespace without privileges.
 
 ## What it cost
 
