@@ -31,8 +31,21 @@ and detect a dead peer later than a program asks. A thread therefore copies the 
 
 ## Verification
 
-The simulation found one needless reset. After a single failed dial, a connect in progress went to another gateway, and the destination saw an
-additional empty connection. It now waits 500 ms first.
+The simulation found two faults:
+
+- After a single failed dial, a connect in progress went to another gateway, and the destination saw an additional empty connection. It now waits 500 ms first.
+- A connect hung if its gateway was lost in the last turn before a pause, because the image lacked the event that repeats it.
+
+Seven bugs were seeded, and 40 seeds catch each: a source that runs while frozen, lost unread bytes, a lost FIN, a reset that overtakes data,
+no fence, no check of the lists, and a fence that resets a moved session. The lost FIN first passed, because the final close hid it. Some simulated
+ends now wait for the other's FIN.
+
+One run of a debug build on a loaded machine, with a Python client on loopback, gives only an upper bound on the cost:
+
+| path | round trip, median | upload | download |
+|---|---|---|---|
+| Direct relay | 68 µs | 680 MB/s | 460 MB/s |
+| Through a gateway | 226 µs | 250 MB/s | 210 MB/s |
 
 ## Not solved
 

@@ -92,7 +92,13 @@ impl Endpoint {
         now: Instant,
     ) -> Result<Self, CheckpointError> {
         let tunnel = Tunnel::import_state(&state.tunnel, settings, now)?;
+        // The state has no events, and the exporter may not have handled these.
+        let events = (state.relays.iter())
+            .filter(|(_, relay)| relay.socket == SocketState::Requested)
+            .filter_map(|(&stream, relay)| Some((stream, relay.abort_cause?.to_abort_reason())))
+            .map(|(stream, reason)| EndpointEvent::ConnectFailed(stream, reason));
         Ok(Self {
+            events: events.collect(),
             ready_streams: state.relays.keys().copied().collect(),
             relays: state.relays,
             is_ended: state.is_ended,

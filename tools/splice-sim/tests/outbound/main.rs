@@ -166,3 +166,9 @@ fn pauses_and_partitions_reset_nothing() {
 fn crashes_and_takeovers_alter_nothing() {
     run_seeds(Faults::Losses);
 }
+
+/// The gateway of three connects is lost in the last turn before a pause.
+#[test]
+fn connect_that_fails_just_before_a_pause_is_repeated() {
+    run_seed(633, Faults::Losses);
+}

@@ -15,6 +15,8 @@ pub struct Script {
     pub lengths: [usize; 2],
     /// This end resets the connection once its output is acknowledged. The other must get all of it.
     pub resetting_end: Option<usize>,
+    /// This end sends its FIN only after that of the other.
+    pub answering_end: Option<usize>,
 }
 
 pub struct Peer {
@@ -43,14 +45,14 @@ impl Peer {
     }
 
     pub fn run_step(&mut self, internet: &mut Internet) {
-        let Script { port, lengths, resetting_end } = self.script;
+        let Script { port, lengths, resetting_end, answering_end } = self.script;
         let count = internet.random.random_range(0..2000).min(lengths[self.end] - self.sent_bytes);
         let data =
             Vec::from_iter((self.sent_bytes..).take(count).map(|it| get_byte(port, self.end, it)));
         self.sent_bytes += internet.write(self.socket, &data).unwrap_or(0);
         let has_sent_all = self.sent_bytes == lengths[self.end];
         if has_sent_all && resetting_end != Some(self.end) {
-            internet.sockets[self.socket].is_fin_sent = true;
+            internet.sockets[self.socket].is_fin_sent = answering_end != Some(self.end);
         } else if has_sent_all && internet.sockets[self.socket].send_queue.is_empty() {
             return self.close(internet, false);
         }

@@ -119,7 +119,9 @@ impl World {
         let lengths =
             [(); 2].map(|()| random.random_range(0..400_usize).pow(2) / random.random_range(1..40));
         let resetting_end = random.random_bool(0.2).then(|| random.random_range(0..2));
-        self.scripts.insert(port, Script { port, lengths, resetting_end });
+        let answering_end =
+            Some(random.random_range(0..3)).filter(|&it| it < 2 && resetting_end.is_none());
+        self.scripts.insert(port, Script { port, lengths, resetting_end, answering_end });
         let dialled_port =
             [CLOSED_PORT, UNLISTED_PORT].get(random.random_range(0..20)).unwrap_or(&port);
         let destination = SocketAddr::from((DESTINATION_IP, *dialled_port));
