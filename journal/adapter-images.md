@@ -58,3 +58,21 @@ Two behaviours went with the inference. A long poll no longer restarts on the ta
 its message. And `noServer` always repeats the upgrade, where a regular expression over the callback's source had decided.
 
 Bundles failed because the adapters loaded private files of `ws` and `socket.io` by path. They now take those symbols and classes from probe objects.
+
+## Measurements
+
+The chat examples with 2,000 clients, release build, 10 moves each. The load average was 100 to 150 on 32 cores, and 0.4.0 was not in the run.
+
+| pause in ms | image | declared transfer |
+|---|---|---|
+| `ws` | 56 (35–68) | 143 (104–196) |
+| Socket.IO | 56 (44–64) | 267 (197–331) |
+
+The image's pause does not depend on the framework. The declared transfer lost its warm-up of V8's optimizer with the inference, and that may have
+made it slower: 0.4.0 had 71 and 179 at a load of 40 to 54.
+
+## What an image does not carry
+
+- A DNS answer that takes over 1 s is lost as a datagram, so the resolver's retry delays that handler.
+- An orchestrator's holder has opened its Redis connection before it joined, so SIGTERM resets it, and a subscription misses about 15 messages at
+  100 a second. With `allowsRollouts` that move is a declared transfer, and misses none.
