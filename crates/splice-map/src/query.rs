@@ -46,6 +46,19 @@ impl RouteMap {
         self.index.names.values().map(|id| describe_service(&self.services[id])).collect()
     }
 
+    /// Returns the number of services, and those at `range` of [`Self::list_services`].
+    pub fn list_service_range(&self, range: std::ops::Range<usize>) -> (usize, Vec<Service>) {
+        if self.cluster.adoption.is_some() {
+            let services = self.list_services();
+            return (
+                services.len(),
+                services.into_iter().skip(range.start).take(range.len()).collect(),
+            );
+        }
+        let ids = self.index.names.values().skip(range.start).take(range.len());
+        (self.index.names.len(), ids.map(|id| describe_service(&self.services[id])).collect())
+    }
+
     /// Returns an unfinished or recently finished move.
     pub fn get_move(&self, move_id: MoveId) -> Result<Move, ApiError> {
         let status = match self.find_move(move_id) {

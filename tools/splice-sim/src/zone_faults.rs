@@ -32,6 +32,8 @@ enum FaultKind {
     Partition(Option<Direction>),
     /// The nodes lose only control.
     ControlPartition,
+    /// The nodes reach each other and control, but no other zone.
+    DataPartition,
 }
 
 #[derive(Debug)]
@@ -45,6 +47,13 @@ struct ZoneFault {
     start_ms: u64,
     /// When control has a leader again.
     available_ms: u64,
+}
+
+impl ZoneFault {
+    /// Returns whether neither control nor another zone hears its members.
+    fn is_silent(&self) -> bool {
+        !matches!(self.kind, FaultKind::ControlPartition | FaultKind::DataPartition)
+    }
 }
 
 /// Returns the zone of the host or gateway `name`, which ends with its index.
@@ -124,7 +133,8 @@ impl World {
             ("one-way zone partitions", FaultKind::Partition(Some(Direction::Inbound))),
             ("one-way zone partitions", FaultKind::Partition(Some(Direction::Outbound))),
             ("zones that lose only control", FaultKind::ControlPartition),
-        ][self.environment.draw_index(7)];
+            ("zones that keep only control", FaultKind::DataPartition),
+        ][self.environment.draw_index(8)];
         self.environment.count_event(name);
         let mut fault = self.build_zone_fault(kind, zone_index);
         let environment = &mut self.environment;
@@ -188,7 +198,7 @@ impl World {
         let is_stopped = matches!(kind, FaultKind::Crash | FaultKind::Pause);
         let health = Health {
             paused_until_ms: if is_stopped { u64::MAX } else { 0 },
-            control_cut_until_ms: u64::MAX,
+            control_cut_until_ms: if kind == FaultKind::DataPartition { 0 } else { u64::MAX },
             open_direction,
             ..Health::default()
         };

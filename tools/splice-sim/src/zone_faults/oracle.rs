@@ -58,7 +58,8 @@ impl<'a> ZoneOracle<'a> {
     /// Checks the deadlines of the recovery. Call it after each step while the fault is in force.
     pub fn check_recovery(&mut self, world: &World) {
         let (fault, environment) = (self.fault, &world.environment);
-        if fault.kind == FaultKind::ControlPartition {
+        // A holder that control or a gateway hears keeps its service.
+        if !fault.is_silent() {
             return;
         }
         let now_ms = environment.now_ms;
@@ -97,7 +98,7 @@ impl<'a> ZoneOracle<'a> {
         let config = &environment.control.config;
         assert!(!environment.options.has_replicas, "P9: a failover needs no fence");
         assert!(
-            members.is_subset(&fault.members) && fault.kind != FaultKind::ControlPartition,
+            members.is_subset(&fault.members) && fault.is_silent(),
             "P7: a fence command powers off {members:?}, which are heard"
         );
         let host_count = fault.members.iter().filter(|name| name.starts_with("host")).count();
@@ -120,7 +121,7 @@ impl<'a> ZoneOracle<'a> {
             assert!(is_needed, "P9: a needless failover of {service} from {source_host}");
         }
         for ServiceProgress { initial, is_hit, .. } in &self.services {
-            let may_restart = !has_replicas && *is_hit && is_holder_lost;
+            let may_restart = !has_replicas && *is_hit && fault.is_silent();
             let is_kept = world.get_service(initial.service_id).generation == initial.generation;
             assert!(
                 is_kept || may_restart,

@@ -1,12 +1,13 @@
 use super::*;
 use crate::{environment::Environment, run_seeds};
 
-const COMMON_EVENTS: [&str; 8] = [
+const COMMON_EVENTS: [&str; 9] = [
     "zone crashes",
     "zone pauses",
     "zone partitions",
     "one-way zone partitions",
     "zones that lose only control",
+    "zones that keep only control",
     "partial zone faults",
     "zone faults with the leader",
     "zone faults during a move",

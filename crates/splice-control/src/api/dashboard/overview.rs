@@ -81,26 +81,51 @@ async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, Ap
     Ok(Overview { measurements, ..overview })
 }
 
-fn build_overview(map: &RouteMap, status: Status, query: OverviewQuery) -> Overview {
-    let (mut services, search) = (map.list_services(), query.search.to_lowercase());
+/// Returns the number of matches, and the page of them that `query` selects with its index.
+fn find_services(
+    map: &RouteMap,
+    status: &Status,
+    query: &OverviewQuery,
+) -> (usize, usize, Vec<Service>) {
+    let get_page = |count: usize| query.page.min(count.saturating_sub(1) / PAGE_SIZE);
+    let search = query.search.to_lowercase();
+    // Every open page repeats this under the map's lock, so only a search visits every service.
+    if query.service.is_none() && search.is_empty() {
+        let page = get_page(map.list_service_range(0..0).0);
+        let (count, services) = map.list_service_range(page * PAGE_SIZE..(page + 1) * PAGE_SIZE);
+        return (count, page, services);
+    }
+    if let Some(service) = query.service.as_ref().and_then(|name| map.get_service(name).ok()) {
+        return (1, 0, vec![service]);
+    }
     let zones: BTreeMap<_, _> = (status.hosts.iter())
         .filter_map(|host| Some((host.name.as_str(), host.failure_domain.as_deref()?)))
         .collect();
+    let mut services = map.list_services();
     services.retain(|service| match &query.service {
         Some(name) => service.name == *name,
-        None => search.is_empty() || is_search_match(service, &zones, &search),
+        None => is_search_match(service, &zones, &search),
     });
-    let page_count = services.len().div_ceil(PAGE_SIZE).max(1);
-    let page = query.page.min(page_count - 1);
+    let (count, page) = (services.len(), get_page(services.len()));
+    (count, page, services.into_iter().skip(page * PAGE_SIZE).take(PAGE_SIZE).collect())
+}
+
+fn build_overview(map: &RouteMap, mut status: Status, query: OverviewQuery) -> Overview {
+    let (match_count, page, services) = find_services(map, &status, &query);
+    // After the loss of a zone, each gateway lists a third of all services. The page shows none.
+    for load in status.gateways.iter_mut().filter_map(|gateway| gateway.load.as_mut()) {
+        (load.silent_services, load.reachable_suspects, load.holder_silences_ms) =
+            Default::default();
+    }
     let finished_operations = (map.list_operations().into_iter().rev())
         .filter(|operation| operation.finished_at_ms.is_some())
         .filter(|it| status.operations.iter().all(|other| other.operation_id != it.operation_id))
         .take(MAX_FINISHED_OPERATIONS);
     Overview {
-        match_count: services.len(),
-        services: services.into_iter().skip(page * PAGE_SIZE).take(PAGE_SIZE).collect(),
+        match_count,
+        services,
         page,
-        page_count,
+        page_count: match_count.div_ceil(PAGE_SIZE).max(1),
         finished_moves: map.list_moves(&MoveQuery {
             service: query.service,
             operation_id: None,
