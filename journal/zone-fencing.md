@@ -43,7 +43,7 @@ to return with the state. A confirmed power-off of only the holder still promote
 ## Simulation
 
 The simulator's cuts isolated each process, so a cut-off zone could not serve itself. A partition now separates sets of nodes.
-The faults are a crash, a pause, a partition in one or both directions, and the loss of only control. A quarter spare one node, half take the
+The faults are a crash, a pause, a partition in one or both directions, the loss of only control, and that of all but control. A quarter spare one node, half take the
 leader, and most hit a move.
 
 | run | result |
@@ -51,10 +51,11 @@ leader, and most hit a move.
 | 3,000 seeds without replicas: 453 fenced zones, 647 fenced hosts | passed |
 | 3,000 seeds with replicas | 11 lost a state |
 | 6,000 seeds with replicas, after the fix below: 12,000 zone faults | passed |
+| 3,600 seeds with replicas, after adding the zone that keeps only control | passed |
 
 All 11 were crashes of at most about a second. The simulated agent then reported its missing instances as own exits, and a second
 own exit within 60 s is a takeover. A real agent reports them as killed, so the fault was the simulator's. The seeds found no fault in
-the product. A zone that reaches control but no other zone is not simulated.
+the product.
 
 My first test of the oracle for resets removed the surviving gateways, and nothing was reset: they registered again. It now lets their
 tunnels expire.
