@@ -15,7 +15,7 @@ from cluster import (
     run_dev_cluster,
     wait_until,
 )
-from gateway_upgrade import create_upgrader
+from gateway_upgrade import COMMIT_NUMBER, create_upgrader, inject_fault
 from go_programs import build_go_program
 from quic_client import QuicClient
 from sidecar_commands import LANGUAGES, build_example_command, wrap_in_sidecar
@@ -198,3 +198,17 @@ def test_idle_flow_is_logged_and_its_port_is_freed_for_quic(short_timeout_cluste
     cluster.run_command("service", "update", "idle", f"--listen=quic://0.0.0.0:{port}")
     client = QuicClient(cluster, (ip, port))
     client.run_until(lambda: client.is_connected)
+
+
+def test_flows_outlast_a_failed_upgrade_and_a_drain(tmp_path: Path) -> None:
+    with (
+        run_dev_cluster(tmp_path / "cluster", *OPTIONS, "--gateways=1") as cluster,
+        create_upgrader(cluster.gateways[0]) as upgrader,
+    ):
+        [address], gateway = create_addresses(cluster, "draining"), upgrader.gateway
+        with run_players([address]), Player(*address) as late_player:
+            upgrader.expect_failure(inject_fault("sendmsg", COMMIT_NUMBER, "error=EIO"))
+            os.kill(gateway.pid, signal.SIGTERM)
+            wait_until(lambda: gateway.read_gateway_metric("draining"), "the drain")
+            assert not late_player.probe()
+            wait_until(lambda: count_drops(cluster, "draining"), "the refusal")

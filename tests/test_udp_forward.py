@@ -2,6 +2,7 @@
 
 import ast
 import socket
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -115,3 +116,17 @@ def test_server_without_namespaces_is_served_and_readdressed(cluster: Cluster) -
     command = ["env", NO_NAMESPACES, *build_command("127.0.0.1")]
     with run_players(create_server(cluster, "shared", command)):
         cluster.run_command("readdress", "shared")
+
+
+@pytest.mark.parametrize(("server_ip", "prefix"), [("::", "2001:db8::7"), ("0.0.0.0", "24")])
+def test_ipv6_player_keeps_its_address_in_a_move(lab: Lab, server_ip: str, prefix: str) -> None:
+    url = f"--listen=udp://[::]:{PORT}"
+    lab.run_command("service", "create", "game", url, "--", *build_command(server_ip))
+    with lab.enter_namespace(lab.gateways[0].name):
+        subprocess.run(["ip", "address", "add", "2001:db8::7", "dev", "lo", "nodad"], check=True)
+        player = Player("2001:db8::7", PORT)
+    with player:
+        address = evaluate(player, "client")
+        assert address[0].startswith(prefix)
+        lab.run_command("move", "game")
+        assert evaluate(player, "client") == address
