@@ -1,13 +1,15 @@
 //! One worker's flows, and the path of their datagrams.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::{BuildHasher, RandomState},
     mem,
     net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use hashbrown::HashTable;
 use slotmap::{SecondaryMap, SlotMap};
 use splice_api::Scheme;
 use splice_proto::{
@@ -37,8 +39,10 @@ const RETRY_DATAGRAM_COUNT: usize = 16;
 pub struct FlowTable<L> {
     pub(super) resources: Arc<FlowResources>,
     pub(super) flows: SlotMap<FlowKey, Flow>,
-    /// Clients choose the keys, so the hash is keyed.
-    keys_by_path: HashMap<FlowPath, FlowKey>,
+    /// A map would store each path a second time.
+    keys_by_path: HashTable<FlowKey>,
+    /// Clients choose the paths, so their hash is keyed.
+    hasher: RandomState,
     pub(super) keys_by_client: SecondaryMap<ClientKey, FlowKey>,
     /// The number of flows of each public address and service.
     flow_counts: BTreeMap<(SocketAddr, ServiceId), usize>,
@@ -59,7 +63,8 @@ impl<L: Copy> FlowTable<L> {
             admission: FlowAdmission::new(resources.clone()),
             resources,
             flows: SlotMap::with_key(),
-            keys_by_path: HashMap::new(),
+            keys_by_path: HashTable::new(),
+            hasher: RandomState::new(),
             keys_by_client: SecondaryMap::new(),
             flow_counts: BTreeMap::new(),
             idle_timers: BTreeSet::new(),
@@ -74,7 +79,8 @@ impl<L: Copy> FlowTable<L> {
     /// Logs, queues or drops a datagram from a client.
     #[inline]
     pub fn handle_datagram(&mut self, path: FlowPath, data: &[u8], core: &mut WorkerCore<L>) {
-        let known_key = self.keys_by_path.get(&path).copied();
+        let hash = self.hasher.hash_one(path);
+        let known_key = self.keys_by_path.find(hash, |&key| self.flows[key].path == path).copied();
         let is_open = known_key.is_some_and(|key| {
             let flow = &mut self.flows[key];
             flow.input_time = core.now();
@@ -251,7 +257,8 @@ impl<L: Copy> FlowTable<L> {
             session: None,
             _permit: self.resources.flows.acquire_permit(),
         });
-        self.keys_by_path.insert(path, key);
+        let hash_path = |&key: &FlowKey| self.hasher.hash_one(self.flows[key].path);
+        self.keys_by_path.insert_unique(hash_path(&key), key, hash_path);
         self.idle_timers.insert((timer_deadline, key));
         self.admission.add_flow(key, &self.flows[key]);
         let address = path.public_address;
@@ -266,7 +273,8 @@ impl<L: Copy> FlowTable<L> {
     fn remove_flow(&mut self, key: FlowKey, reason: CloseReason, core: &mut WorkerCore<L>) {
         self.end_session(key, reason, core);
         let Some(flow) = self.flows.remove(key) else { return };
-        self.keys_by_path.remove(&flow.path);
+        let entry = self.keys_by_path.find_entry(self.hasher.hash_one(flow.path), |&it| it == key);
+        entry.expect("each flow has an entry").remove();
         self.idle_timers.remove(&(flow.timer_deadline, key));
         self.admission.remove_flow(key, &flow);
         let address = flow.path.public_address;

@@ -46,8 +46,12 @@ impl SpliceCluster {
         let gateway = gateway.context("the topology has no gateway")?;
         gateway.config.insert("worker_count".into(), (cores.proxy.len() as i64).into());
         if testbed.protocol == Protocol::Udp {
-            // As nginx's `proxy_timeout`: some clients send nothing for a whole case.
-            let options = toml::toml! { idle_timeout_ms = 3_600_000 };
+            // As nginx's `proxy_timeout`: some clients send nothing for a whole case. All of them
+            // also have one source IP.
+            let options = toml::toml! {
+                idle_timeout_ms = 3_600_000
+                new_flows_per_source_per_s = 100_000
+            };
             gateway.config.insert("udp".into(), options.into());
         }
         let gateway_name = gateway.name.clone();
