@@ -201,8 +201,9 @@ def test_idle_flow_is_logged_and_its_port_is_freed_for_quic(short_timeout_cluste
 
 
 def test_flows_outlast_a_failed_upgrade_and_a_drain(tmp_path: Path) -> None:
+    options = [*OPTIONS, "--gateways=1", "--set=gateway.timeouts.shutdown_ms=60000"]
     with (
-        run_dev_cluster(tmp_path / "cluster", *OPTIONS, "--gateways=1") as cluster,
+        run_dev_cluster(tmp_path / "cluster", *options) as cluster,
         create_upgrader(cluster.gateways[0]) as upgrader,
     ):
         [address], gateway = create_addresses(cluster, "draining"), upgrader.gateway
