@@ -63,3 +63,24 @@ and `smaps` 8.8.
 `smaps` is the price of exact mapping flags, and it grows with the resident memory. No other interface reports them, and the file cannot be
 read from an address. Reporting `madvise` through seccomp would spare it for quiet programs, but V8 calls that for every mapping, and a
 notified call can fail with `EINTR`. Sending the pages before the flags would hide only the pages' own time. Neither was built.
+
+## The pause through the handover
+
+`workloads/image-move.toml` has the target's shape: 2,000 TLS connections and 250 MB, of which 1% is rewritten each second. On an idle 32-core
+EPYC, in alternating runs of ten moves, the clients' stall in ms was:
+
+| build | p50 | p99 |
+|---|---|---|
+| The first one with the benchmark | 31.0, 36.6, 31.5 | 43.5, 47.6, 42.2 |
+| With the permanent tracer and stable inode numbers | 34.8, 35.1, 31.7 | 47.1, 50.9, 44.3 |
+
+**The target of 15 ms is missed by a factor of two.** The wrong guess above was that the load explained it. One run at a load of 20 had
+a stall p50 of 36.1 and a median pause of 33.1. In two of its pauses the stop took under 1 ms, the descriptors 9 and 12, and the memory 27 and 22,
+for only 0.6 and 0.4 MB of changed pages. The target needed 2. So the memory's scan decides the pause, and after it the descriptors.
+
+A way to spare `smaps` is open now that reported calls cannot fail: report the calls that change a mapping's flags, and reuse the last round's
+flags if there was none and `maps` is equal. It was not built. Each round also stops the server for 8 to 13 ms to list its descriptors.
+
+The benchmark's server cannot keep a connection to the coordinator, since that would refuse its moves. Carrying it through a gateway would
+let the gateway's faults hit the measurement, so it makes a short connection for each report. It recognizes a move by a socket's new cookie.
+The thread's CPU time, which starts from 0, was the first idea, but the restore itself may use more than the thread had.

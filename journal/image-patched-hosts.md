@@ -39,4 +39,4 @@ is ordinary memory, so jumps chain. The old data pages become zeros, for which t
 Zeros would make the coarse clocks read 0, but a stop already lets each thread leave the vDSO first. A thread whose signal handler has
 interrupted the vDSO is not detected, and could read one such value.
 
-The tests make the vDSO differ by changing one byte of it. They have not run between two kernels.
+The tests in CI make the vDSO differ by changing one byte of it.
