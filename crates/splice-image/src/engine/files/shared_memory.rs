@@ -16,6 +16,7 @@ use crate::engine::memory::pages::{list_pages, read_pages, split_into_chunks};
 use crate::engine::memory::ranges::{
     PAGE_SIZE, Range, count_bytes, has_overlap, subtract_ranges, unite_ranges,
 };
+use crate::engine::parallel::map_in_parallel;
 use crate::engine::records::{Record, RecordWriter};
 
 struct SharedMapping {
@@ -72,8 +73,11 @@ impl SharedMemoryCopier {
                     .iter()
                     .map(to_addresses)
                     .collect();
-                for chunk in split_into_chunks(&ranges) {
-                    self.send_chunk(id, tracee, mapping.base, &chunk, writer)?;
+                let send_chunk =
+                    |chunk: &Vec<Range>| self.send_chunk(id, tracee, mapping.base, chunk, writer);
+                for hashes in map_in_parallel(&split_into_chunks(&ranges), send_chunk) {
+                    self.hashes
+                        .extend(hashes?.into_iter().map(|(offset, hash)| ((id, offset), hash)));
                 }
                 visited = unite_ranges(&visited, &[mapping.offsets]);
             }
@@ -81,29 +85,40 @@ impl SharedMemoryCopier {
         Ok(())
     }
 
+    /// Returns the offset and the hash of each page that it has sent.
     fn send_chunk(
-        &mut self,
+        &self,
         id: FileId,
         tracee: &Tracee,
         base: u64,
         chunk: &[Range],
         writer: &RecordWriter,
-    ) -> Result<()> {
+    ) -> Result<Vec<(u64, u128)>> {
+        let mut sent = Vec::new();
         let (mut content, mut unreadable) = (vec![0; count_bytes(chunk) as usize], Vec::new());
         read_pages(tracee, chunk, &mut content, &mut unreadable);
+        let zero_hash = xxh3_128(&[0; PAGE_SIZE as usize]);
         for (address, page) in list_pages(chunk).zip(content.chunks(PAGE_SIZE as usize)) {
             // Pages beyond the file's end are unreadable.
             if has_overlap(&unreadable, (address, address + 1)) {
                 continue;
             }
             let (offset, hash) = (address.wrapping_sub(base), xxh3_128(page));
-            if self.hashes.insert((id, offset), hash) != Some(hash) {
+            // A page that was never sent has zeros. The last one gives the target's file its length.
+            let is_last = chunk.last().is_some_and(|range| range.1 == address + PAGE_SIZE)
+                || !unreadable.is_empty();
+            if self
+                .hashes
+                .get(&(id, offset))
+                .map_or(is_last || hash != zero_hash, |known| *known != hash)
+            {
+                sent.push((offset, hash));
                 let record = Record::FileContent { id, offset };
                 writer.send_with_payload(&record, page.len(), |payload| {
                     payload.copy_from_slice(page)
                 })?;
             }
         }
-        Ok(())
+        Ok(sent)
     }
 }
