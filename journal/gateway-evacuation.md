@@ -69,6 +69,20 @@ Pinning them in bpffs would also survive a crash of both, but would leave a blac
 - The first design checked the target's map version once, at the start. Seed 2167 of 4,400 moved a tunnel that was one takeover ahead of the target's map. Each batch now compares generations.
   Comparing map versions for each batch would wait for the watch's keepalive inside the stall.
 - The simulator first passed with the route refresh after an import removed. It now checks that a fenced tunnel is reset at once. It also catches a source that resumes after a commit, and an instance that keeps the old owner.
+- The lab's fault test first named a client by its local port alone, which the kernel reuses for other destinations.
+
+## Measurements
+
+`workloads/gateway-evacuation.toml` evacuates one of two gateways to the other, kills and restarts it, and then evacuates the other. Each row is one run of a **debug build**,
+on 32 vCPUs with a load average of 150 to 200 from other work. So they show exactness, and only bound the speed. The second run was invalid for its generator's lag.
+
+| connections moved | time | stall p50 / p99 / max, ms | probes' p99 over the whole run, ms | resets, wrong bytes |
+|---|---|---|---|---|
+| 750, then 1,502 | 2.5 s, 3.0 s | 6.9 / 38 / 53 | 10 | 0, 0 |
+| 7,478, then 14,889 | 6.3 s, 11.8 s | 68 / 266 / 561 | 132 | 0, 0 |
+
+Both targets are **missed** there. One second of each time is the wait for packets to stop. A release build on an idle machine is still to be measured. We expect the largest
+services to set its p99: their tunnels have over 256 clients, and the prototype stalled batches of 256 for 16 ms.
 
 ## The remaining steps
 
