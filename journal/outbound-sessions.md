@@ -47,7 +47,18 @@ One run of a debug build on a loaded machine, with a Python client on loopback, 
 | Direct relay | 68 µs | 680 MB/s | 460 MB/s |
 | Through a gateway | 226 µs | 250 MB/s | 210 MB/s |
 
-## Not solved
+## Instances without an agent
 
-A standby that an orchestrator starts runs its program before it has a certificate. Starting the program only after the join would put its
-startup into the old holder's termination period, and make a pod ready whose program cannot start. Its first connections therefore stay direct.
+A standby that an orchestrator starts runs its adapter before it has a certificate, so its first connections are direct. The forced move at SIGTERM
+reset them, and a Redis subscription lost 1 of 5 messages. Only the last option was built.
+
+| option | result |
+|---|---|
+| Start the program only after the join | Every startup falls into the old holder's termination period, and a pod is ready although its program cannot start. |
+| Hold each SYN until the join | The join needs the program's hello, which follows its `connect`. A standby may also wait for days. |
+| Try one join before the program starts | It misses a standby that waits, and later replaces a lost holder. |
+| Give a standby a certificate for sessions | A fenced instance still has its token, so it could connect again. |
+| Start the program again after the join, if it has a direct connection to a listed destination | Chosen. The first start still proves that the program works. |
+
+The target of an image is not restarted, because the image replaces its program. So only a first instance, or the target of a declared transfer, pays a second
+startup. An unmodified server never had the problem: its standby starts it at the activation.

@@ -43,7 +43,7 @@ pub(super) struct ImageMoves {
     pub transfer: Transfer,
     monitor: Option<RefusalMonitor>,
     wakeup: Wakeup,
-    arguments: ChildArguments,
+    pub arguments: ChildArguments,
     exposed_addresses: Vec<SocketAddr>,
     /// Why a target that has started no child cannot restore an image either.
     pub target_refusal: Option<String>,

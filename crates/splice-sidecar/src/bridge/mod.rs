@@ -14,6 +14,7 @@ mod image;
 mod input_quota;
 mod requests;
 mod service;
+mod standby;
 mod start;
 mod state;
 mod unanswered_requests;

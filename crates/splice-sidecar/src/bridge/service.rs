@@ -30,6 +30,7 @@ const STOP_WORK_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUTS.stop_
 
 impl Service for Bridge {
     fn handle_start(&mut self, context: &mut Context) -> Result {
+        self.restart_standby_if_needed().map_err(|error| format!("{error:#}"))?;
         self.images.register_wakeup(context)?;
         if let Some(process) = &self.process {
             process.child.register_exit(context)?;

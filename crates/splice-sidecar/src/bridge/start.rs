@@ -41,6 +41,12 @@ pub(super) struct StartedChild {
     pub isolation: Option<Isolation>,
 }
 
+impl StartedChild {
+    pub fn wait_for_hello(&mut self) -> Result<Hello> {
+        self.process.child.wait_for_start("send its hello", || self.channel.read_hello())
+    }
+}
+
 /// An error is why no image can leave or reach this instance.
 pub(super) fn create_isolation(source: NamespaceSource) -> Result<Isolation> {
     check_host_support().map_err(|cause| anyhow!("{cause}"))?;
@@ -59,8 +65,7 @@ pub(super) fn start_child(
         },
         namespaces => start_on_host(arguments, namespaces)?,
     };
-    let StartedChild { channel, process, .. } = &mut started;
-    let hello = process.child.wait_for_start("send its hello", || channel.read_hello())?;
+    let hello = started.wait_for_hello()?;
     Ok((started, hello))
 }
 
@@ -112,7 +117,10 @@ fn start_on_host(
 }
 
 /// The socket is a TCP connection, whose queues the image engine carries.
-fn start_in_namespaces(arguments: &ChildArguments, isolation: Isolation) -> Result<StartedChild> {
+pub(super) fn start_in_namespaces(
+    arguments: &ChildArguments,
+    isolation: Isolation,
+) -> Result<StartedChild> {
     let listener =
         isolation.namespaces.sockets().create_socket(Domain::IPV4, Type::STREAM, None)?;
     listener.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;

@@ -3,6 +3,8 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, LazyLock},
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -12,12 +14,15 @@ use splice_identity::Credentials;
 use splice_proto::outbound::{Owner, is_listed};
 use tokio::sync::watch;
 
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 static LATEST: LazyLock<watch::Sender<Option<Arc<Access>>>> = LazyLock::new(Default::default);
 
-pub(super) struct Access {
+pub(crate) struct Access {
     pub owner: Owner,
     pub credentials: Credentials,
     pub outbound: OutboundView,
+    pub is_move_target: bool,
     /// No gateway starts a session for the final save, and no later instance needs a fence.
     is_service_deleted: bool,
     /// It comes from the SDK, which also renews the credentials.
@@ -38,6 +43,15 @@ pub(crate) fn publish_view(view: &InstanceView, launch: &Launch, credentials: &C
 
 pub(super) fn get_access() -> Option<Arc<Access>> {
     LATEST.borrow().clone()
+}
+
+/// Blocks until the SDK has published the first view, or returns `None` after `timeout`.
+pub(crate) fn wait_for_access(timeout: Duration) -> Option<Arc<Access>> {
+    let deadline = Instant::now() + timeout;
+    while get_access().is_none() && Instant::now() < deadline {
+        thread::sleep(POLL_INTERVAL);
+    }
+    get_access()
 }
 
 pub(super) fn watch_access() -> watch::Receiver<Option<Arc<Access>>> {
@@ -83,6 +97,7 @@ fn publish_access(
         *latest = Some(Arc::new(Access {
             owner,
             credentials: credentials.clone(),
+            is_move_target: launch.is_move_target,
             outbound: previous.as_ref().map_or(&view.outbound, |it| &it.outbound).clone(),
             is_service_deleted: view.is_service_deleted
                 || previous.is_some_and(|it| it.is_service_deleted),

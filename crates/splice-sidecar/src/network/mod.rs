@@ -35,7 +35,7 @@ pub(crate) use splice_proto::outbound::Flow;
 use tokio::{sync::mpsc, task::LocalSet};
 
 pub(crate) use self::{
-    access::publish_view,
+    access::{publish_view, wait_for_access},
     direct::{DirectConnections, Peer},
     gateways::{GatewayConnections, OutboundSource, OutboundTarget},
     injector::Injector,
