@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from cluster import Cluster, run_dev_cluster, wait_until
+from cluster import FIRST_PUBLIC_PORT, Cluster, run_dev_cluster, wait_until
 from gateway_upgrade import Upgrader
 from ledger_clients import Ledger
 from node_maintenance import reload_node
@@ -73,8 +73,13 @@ def test_predecessor_follows_a_reload_of_control_addresses(
 
 
 def test_wildcard_and_specific_address_replace_each_other_beside_quic_clients(
-    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+    cluster: Cluster, upgrader: Upgrader
 ) -> None:
+    # A wildcard socket conflicts with the UDP listeners that other clusters have on its port.
+    port = FIRST_PUBLIC_PORT - 1
+    cluster.create_ledger("ledger", f"quic://0.0.0.0:{port}")
+    ledger = Ledger("ledger", {"quic": port}, cluster.ca_file)
+
     async def run_clients() -> None:
         async with open_client(ledger, upgrader, "quic") as check_first:
             with upgrader.change_config({"public_ips": []}):
