@@ -12,6 +12,8 @@ had started, and the move ended although another host would have fitted. A targe
 The features are a fixed list of 75 names in one integer, so comparing a host costs nothing. The target still compares all names itself.
 That covers newer features, and the 10 s after an election.
 
+A target inherits its source's needs. Without that, a second move that followed at once found no heartbeat yet, and took any host.
+
 A move with `--to` to an unfit host is refused at once, and ignores the memory that other moves have reserved. Any other move waits, since a
 fit host may join.
 

@@ -95,6 +95,18 @@ impl Heartbeats {
         }
     }
 
+    /// Gives each target its source's requirements, so that they hold before its first heartbeat.
+    pub fn inherit_requirements(&mut self, map: &RouteMap) {
+        for service in map.iter_in_transition() {
+            if let Some((holder, target)) = service.get_holder().zip(service.get_successor())
+                && target.takeover.is_none()
+                && let Some(&requirements) = self.requirements.get(&holder.id())
+            {
+                self.requirements.entry(target.id()).or_insert(requirements);
+            }
+        }
+    }
+
     /// Starts the timers of new nodes, and forgets the senders that `map` does not list.
     pub fn synchronize(&mut self, map: &RouteMap, now_ms: u64) {
         let hosts = &map.cluster.hosts;
@@ -106,7 +118,7 @@ impl Heartbeats {
         self.agents.retain(|name, _| hosts.contains_key(name));
         self.instances.retain(|&instance_id, _| map.contains_instance(instance_id));
         self.unresponsive_ms.retain(|instance_id, _| self.instances.contains_key(instance_id));
-        self.requirements.retain(|id, _| self.instances.contains_key(id));
+        self.requirements.retain(|&id, _| map.contains_instance(id));
         self.copied_at_ms.retain(|id, _| self.instances.contains_key(id));
         self.slow_checkpoint_intervals_ms.retain(|id, _| self.instances.contains_key(id));
 

@@ -226,6 +226,7 @@ impl Scheduler {
         }
         self.planned_at_ms = now_ms;
         self.loads.expect_gateway_reports(map);
+        self.heartbeats.inherit_requirements(map);
         let should_check_liveness =
             poll_timer(&mut self.liveness_checked_at_ms, LIVENESS_INTERVAL_MS, now_ms);
         if should_check_liveness {

@@ -136,6 +136,14 @@ fn only_a_host_with_the_cpu_features_and_the_memory_is_selected() {
 }
 
 #[test]
+fn new_holder_has_the_requirements_before_its_first_heartbeat() {
+    let mut fleet = create_fleet_with_hosts(&[("avx", 9), ("avx avx2", 9)]);
+    assert_eq!(fleet.run_move(build_move("s0")).target.unwrap().host, "h2");
+    let record = fleet.run_move(MoveRequest { to: Some("h1".into()), ..build_move("s0") });
+    assert_contains(record.reason, "host h1 lacks the CPU features avx2");
+}
+
+#[test]
 fn move_to_an_unfit_host_is_refused_at_once_by_name() {
     let mut fleet = create_fleet_with_hosts(&[("avx", 9), ("avx avx2", 1)]);
     for (host, cause) in [
