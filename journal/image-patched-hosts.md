@@ -40,3 +40,22 @@ Zeros would make the coarse clocks read 0, but a stop already lets each thread l
 interrupted the vDSO is not detected, and could read one such value.
 
 The tests in CI make the vDSO differ by changing one byte of it.
+
+## Two real kernels
+
+`tests/two_kernels.py` makes one host of a lab a virtual machine: Debian's 6.12 under qemu's emulation of a Haswell, with a newer patch of libc.
+Python, Redis and Node start there, move to this machine's 7.3 on an EPYC, and move once more. Their clients get every reply. Python's clocks never
+step back, and its monotonic one stayed within 0.12 s of the test's own. The first runs found three things that one kernel could not show:
+
+| symptom | cause | cure |
+|---|---|---|
+| Every capture failed with `ENODEV` on an emulated Westmere. | That CPU has no XSAVE, and the failure ended with one that has. | The probe of the host names it. |
+| **Python crashed right after a completed move.** | glibc saves the registers on the stack when it binds a function lazily, in a frame that it sized at the start. The target's XSAVE also wrote the AVX-512 registers, over the resolver's arguments. | The target refuses, unless the service has `LD_BIND_NOW`. |
+| The move back was refused. | 7.3's vDSO has a function for robust futexes that 6.12 lacks. | None. The cause is true, and a process that started since may use it. |
+
+The wrong guess was that a CPU with every feature of the first one is always safe. The core dump had the return address in the resolver, its
+mask in `rax`, and zeros as arguments. With `LD_BIND_NOW` the same move succeeded. XSAVEC skips registers that were never used, so a program
+that started on a CPU with it should be safe. qemu 7.2 cannot emulate that, so it is not tested. The scheduler does not know this rule.
+
+The emulation cost two attempts. With a thread for each CPU, qemu 7.2 crashed the guest's kernel at its boot. With one thread, three busy servers
+starved the guest's agent, so they now run one after the other.

@@ -25,6 +25,9 @@ const INSTRUCTION_FLAG_PREFIXES: &[&str] = &[
     "xgetbv1", "xop", "xsave",
 ];
 
+/// These add registers to the XSAVE area that glibc saves.
+const REGISTER_FEATURES: [&str; 3] = ["avx", "avx512f", "apx"];
+
 /// What the program may have cached about its host.
 #[derive(Serialize, Deserialize)]
 pub struct HostIdentity {
@@ -56,12 +59,30 @@ impl HostIdentity {
         if !missing.is_empty() {
             refuse(format!("lacks the CPU features {}", missing.join(", ")));
         }
+        // The target's sidecar has the service's environment too.
+        let is_bound_now = std::env::var_os("LD_BIND_NOW").is_some_and(|value| !value.is_empty());
+        let larger_state = find_larger_state(&self.cpu_features, &target.cpu_features);
+        if let Some(feature) = larger_state.filter(|_| !is_bound_now) {
+            refuse(format!(
+                "has the registers of {feature}, for which the dynamic linker has reserved no space \
+                 on the program's first CPU; start the service with --env LD_BIND_NOW=1"
+            ));
+        }
         if self.is_root_user != target.is_root_user {
             let negation = if target.is_root_user { "runs" } else { "does not run" };
             refuse(format!("{negation} services as root, unlike the source"));
         }
         refusals.check()
     }
+}
+
+/// Returns a feature of `target` whose registers overflow an XSAVE area that was sized on `origin`.
+///
+/// glibc saves all registers on the stack when it binds a function, and caches the size. XSAVEC skips
+/// the registers that the program has never used, and XSAVE writes them too.
+fn find_larger_state(origin: &BTreeSet<String>, target: &BTreeSet<String>) -> Option<&'static str> {
+    let is_added = |feature: &&str| target.contains(*feature) && !origin.contains(*feature);
+    REGISTER_FEATURES.into_iter().find(is_added).filter(|_| !origin.contains("xsavec"))
 }
 
 pub fn list_cpu_features() -> BTreeSet<String> {
@@ -97,4 +118,16 @@ fn probe_kernel() -> Result<()> {
     let scope = std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
     anyhow::ensure!(scope.trim() != "3", "kernel.yama.ptrace_scope forbids ptrace");
     Ok(())
+}
+
+#[test]
+fn only_an_origin_without_xsavec_cannot_gain_registers() {
+    let parse = |text: &str| text.split(' ').map(String::from).collect();
+    for (origin, target, expected) in [
+        ("xsave avx", "xsave xsavec avx avx512f", Some("avx512f")),
+        ("xsave avx", "xsave xsavec avx sha_ni", None),
+        ("xsave xsavec avx", "xsave xsavec avx avx512f", None),
+    ] {
+        assert_eq!(find_larger_state(&parse(origin), &parse(target)), expected);
+    }
 }
