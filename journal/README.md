@@ -32,6 +32,9 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A process image through the existing handover, and the baseline for images](image-handover.md)
 - [The working directory of a process image](image-working-directory.md)
 - [The files that a process image writes outside its working directory](image-host-files.md)
+- [A program that outpaces its link](image-convergence.md)
+- [Which hosts can take a process image](image-placement.md)
+- [Faults in the move of a process image](image-faults.md)
 - [Moving a process image to a patched host](image-patched-hosts.md)
 - [A moved file keeps its device and inode numbers](image-inode-numbers.md)
 - [One thread traces a forwarded server for all its life](image-call-tracing.md)
