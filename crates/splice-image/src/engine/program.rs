@@ -36,6 +36,8 @@ pub(crate) struct ProgramState {
     pub file_hashes: HashCache,
     /// The source's thread holds the lock throughout, so a move waits for the previous one's end.
     pub interrupted_calls: Mutex<InterruptedCalls>,
+    /// The inodes of the Unix sockets in whose queue a freeze has hidden an empty message.
+    pub hidden_message_sockets: Mutex<BTreeSet<u64>>,
 }
 
 /// The root process at its `execve`. What the program has not changed since belongs to the host,
@@ -110,6 +112,7 @@ impl ProgramState {
         let state = Self {
             options,
             monitor: Arc::default(),
+            hidden_message_sockets: Mutex::default(),
             supervisor: Supervisor::default(),
             cpu_features,
             file_hashes: HashCache::default(),

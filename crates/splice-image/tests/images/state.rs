@@ -102,6 +102,30 @@ pub fn all_causes_are_reported_at_once() {
     }
 }
 
+/// A peek with an offset skips an empty message that any earlier peek has returned.
+pub fn empty_unix_message_moves_or_is_refused() {
+    let mut python = Python::start();
+    for kind in ["SOCK_DGRAM", "SOCK_SEQPACKET"] {
+        python.evaluate(&format!("(pair := socket.socketpair(type=socket.{kind}))"));
+        for (messages, has_abort, is_refused) in [
+            ("[b'', b'a']", true, false),
+            ("[b'a', b'', b'b']", true, true),
+            ("[b'', b'', b'a', b'']", false, false),
+        ] {
+            python.evaluate(&format!("list(map(pair[0].send, messages := {messages}))"));
+            if has_abort {
+                python.host.try_move(Fault::ThawAfterStaging, &mut |_| {}).unwrap();
+            }
+            let result = python.host.try_move(Fault::None, &mut |_| {});
+            let read_all = "[pair[1].recv(9, socket.MSG_DONTWAIT) for _ in messages]";
+            assert_eq!(python.evaluate(read_all), messages);
+            let is_named = |error: ImageError| error.to_string().contains("an empty message");
+            assert_eq!(result.map_err(is_named), if is_refused { Err(true) } else { Ok(()) });
+            python.host.move_program();
+        }
+    }
+}
+
 pub fn probed_features_are_absent_and_do_not_refuse() {
     let mut python = Python::start();
     // `io_uring_setup`, `io_setup`, `clone3` and `userfaultfd`.

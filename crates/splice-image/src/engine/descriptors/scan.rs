@@ -255,6 +255,7 @@ impl Scanner<'_> {
                     scanned,
                     file,
                     &shared.unix_diagnostics,
+                    &self.program.hidden_message_sockets,
                     &shared.launch.write_log,
                 )?)
             }

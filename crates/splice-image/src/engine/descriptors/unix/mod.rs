@@ -3,7 +3,7 @@
 mod files;
 mod restore;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
 
@@ -12,6 +12,7 @@ use libc::SOL_SOCKET;
 use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::unix::{ShowFlags, StateFlags, UnixRequest, UnixResponse};
 use netlink_packet_sock_diag::{SockDiagMessage, TCP_LISTEN};
+use parking_lot::Mutex;
 use rustix::event::PollFlags;
 
 use rustix::net::{self, RecvFlags, SendFlags, SocketAddrUnix};
@@ -117,6 +118,7 @@ pub fn scan_socket(
     scanned: &ScannedDescriptor,
     socket: &OwnedFd,
     diagnostics: &UnixDiagnostics,
+    hidden_message_sockets: &Mutex<BTreeSet<u64>>,
     log: &WriteLog,
 ) -> Result<UnixSocket> {
     let options = log.get_options();
@@ -157,10 +159,19 @@ pub fn scan_socket(
         _ => bail!(refuse("whose peer has not accepted it")),
     };
     let messages: Vec<_> = match kind {
-        _ if !events.contains(PollFlags::IN) => Vec::new(),
+        _ if !events.contains(PollFlags::IN) => {
+            hidden_message_sockets.lock().remove(&scanned.inode);
+            Vec::new()
+        }
         libc::SOCK_STREAM => Some(peek_received_bytes(socket)?.into()).into_iter().collect(),
-        _ => peek_datagrams(socket)?.into_iter().map(|datagram| datagram.payload.into()).collect(),
+        _ if hidden_message_sockets.lock().contains(&scanned.inode) => {
+            bail!(refuse("whose queue has had an empty message since an aborted move"))
+        }
+        _ => peek_messages(socket, shutdown_mask)?,
     };
+    if messages.iter().skip(1).any(|message| message.is_empty()) {
+        hidden_message_sockets.lock().insert(scanned.inode);
+    }
     let is_paired = matches!(state, UnixState::Connected(_) | UnixState::PeerClosed);
     ensure!(is_paired || messages.is_empty(), refuse("with unread datagrams"));
     // An accepted socket has its listener's name, but does not own the file.
@@ -175,6 +186,16 @@ pub fn scan_socket(
         shutdown_mask,
         messages,
     })
+}
+
+/// Returns the queue of a readable socket. A peek with an offset skips each empty message that an
+/// earlier peek has returned, so a later call finds only the one at the head of the queue.
+fn peek_messages(socket: &OwnedFd, shutdown_mask: u8) -> Result<Vec<serde_bytes::ByteBuf>> {
+    // After a shutdown, a result of 0 bytes can be the end of the input.
+    let has_empty_head = shutdown_mask & RECEIVE_SHUTDOWN == 0
+        && net::recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0 == 0;
+    let payloads = peek_datagrams(socket)?.into_iter().map(|datagram| datagram.payload);
+    Ok(has_empty_head.then(Vec::new).into_iter().chain(payloads).map(Into::into).collect())
 }
 
 impl UnixSocket {
