@@ -27,6 +27,9 @@ which is usually one hash each. An index of clients by address would cost every 
 A client is checked at its accept, for bans from every service, and again when it gets its stream. The second check covers bans
 from one service, each request of a reused HTTP connection, and a ban that arrives during a handshake. A QUIC client is checked again when it migrates.
 
+The first design missed the clients of a gateway evacuation. A batch in transit is in no worker, so a ban that was added then never reset it.
+A worker now also checks each client that it imports.
+
 ## Limits
 
 A prefix's rate is the generic cell rate algorithm, which UDP flows use too. A refused attempt costs nothing, so a client that retries

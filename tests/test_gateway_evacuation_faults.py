@@ -21,6 +21,7 @@ import pytest
 from cluster import Node, wait_until
 from gateway_evacuation import EvacuationLab, Ports, run_evacuation_lab, run_load
 from ledger_clients import Ledger
+from test_bans import is_served
 
 # The indexes of these variants in the helper's `Call`.
 RUN_HOOK, BATCH = 4, 5
@@ -207,3 +208,25 @@ def test_fault_in_each_phase_resets_only_the_clients_of_a_killed_gateway(
         for phase_name in PHASES:
             asyncio.run(run_round(source, target, phase_name))
             source, target = target, source
+
+
+def test_ban_resets_the_clients_that_are_between_two_gateways(tmp_path: Path) -> None:
+    def add_ban() -> None:
+        lab.run_command("ban", "add", client.getsockname()[0])
+        with pytest.raises(ConnectionResetError):
+            target_client.recv(1)
+
+    with run_evacuation_lab(tmp_path, "--hosts=1") as machines:
+        lab, (source, target) = machines.lab, machines.lab.gateways
+        ports = [lab.create_service(name, "tcp")["tcp"] for name in ("moved", "resident")]
+        with lab.enter_namespace("clients-1"):
+            client, target_client = (
+                socket.create_connection((gateway.public_ip, port), 30)
+                for gateway, port in zip(lab.gateways, ports, strict=True)
+            )
+        with client, target_client:
+            assert all(map(is_served, [client, target_client]))
+            # The target has committed the first batch, and its workers do not have it yet.
+            with intercept_helper(target, Phase(False, BATCH, 2), add_ban):
+                lab.run_command("gateway", "evacuate", source.name)
+            assert not is_served(client)

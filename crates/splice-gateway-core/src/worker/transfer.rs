@@ -223,6 +223,8 @@ impl<L: Copy> WorkerCore<L> {
             (Some(_), None) => return Err(CheckpointError::Malformed),
         }
         self.set_client_timer(key, state.timeout);
+        // A ban that was added during the transfer found the client in no worker.
+        self.set_client_address(key, state.address);
         Ok((key, stream))
     }
 }
