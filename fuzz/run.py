@@ -118,6 +118,7 @@ def list_seeds() -> dict[str, list[bytes]]:
             tunnel + responses[0]
             for tunnel in read_hexadecimal_column(UPGRADE_SAMPLES, "upgrade_tunnel", 1)
         ],
+        "upgrade_flows": read_hexadecimal_column(UPGRADE_SAMPLES, "upgrade_flows", 1),
         "upgrade_socket": [
             # The type's index, the last packet's header and the format version.
             chunk_len + bytes([index, 1, 1]) + message

@@ -160,6 +160,7 @@ fn messages_of_format_version_1_decode() {
     splice_golden::assert_samples_decode!("upgrade_reply", Reply);
     splice_golden::assert_samples_decode!("upgrade_transfer", TunnelExport);
     splice_golden::assert_samples_decode!("upgrade_tunnel", TunnelState);
+    splice_golden::assert_samples_decode!("upgrade_flows", FlowExport);
     splice_golden::assert_samples_decode!("upgrade_report", Report);
     splice_golden::assert_samples_decode!("upgrade_directive", Directive);
 }
