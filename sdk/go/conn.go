@@ -26,6 +26,9 @@ const (
 
 // Conn is a connection of a [ConnServer]. It implements [net.Conn].
 //
+// The methods take the service lock. A hook or a function in [Context.Call] holds that lock, so it
+// must call them inside [Context.Await].
+//
 // Once another program has the service, or it has stopped, the methods block forever, so that no
 // handler cleans up after a client that is still connected.
 type Conn[ConnState any] struct {
