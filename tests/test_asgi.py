@@ -462,3 +462,28 @@ def test_wait_of_another_task_does_not_end_a_handler() -> None:
     with serve_endpoint(handle_messages) as tester:
         tester.send_message(tester.connect_websocket(), "a")
     assert steps == ["start", "end"] * 2
+
+
+def test_rollout_waits_for_a_task_that_works_off_a_long_queue() -> None:
+    lines = [str(index) for index in range(2000)]
+
+    async def relay_lines(websocket: WebSocket) -> None:
+        await websocket.accept()
+        queue: asyncio.Queue[str] = asyncio.Queue()
+        receiver = asyncio.create_task(websocket.receive_text())
+        getter = asyncio.create_task(queue.get())
+        while True:
+            wait = asyncio.wait([receiver, getter], return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asgi.wait_restartable(wait)
+            if getter in done:
+                await websocket.send_text(getter.result())
+                getter = asyncio.create_task(queue.get())
+            if receiver in done:
+                for line in receiver.result().split():
+                    queue.put_nowait(line)
+                receiver = asyncio.create_task(websocket.receive_text())
+
+    with serve_endpoint(relay_lines) as tester:
+        client = tester.connect_websocket()
+        tester.send_message(client, " ".join(lines))
+        assert client.take_messages() == lines

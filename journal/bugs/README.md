@@ -47,6 +47,7 @@
 - [An ASGI move lost the job of a worker that sent nothing itself](asgi-queue-worker-loses-jobs.md)
 - [An ASGI move replaced a random key, but not the copy that the startup had stored in a library](asgi-random-value-stored-in-library.md)
 - [An ASGI restart that waited for a lifespan task stalled a move for 10 s, and then closed its client](asgi-restart-waits-for-lifespan-task.md)
+- [An ASGI rollout dropped the end of a long queue](asgi-rollout-drops-queue-backlog.md)
 - [An ASGI rollout replaced the new revision's lazily loaded file by the old one's](asgi-rollout-keeps-old-configuration.md)
 - [An ASGI rollout gave clients each other's local variables](asgi-rollout-swaps-client-ids.md)
 - [An ASGI move silently reset the attributes and scope entries of an endpoint that only sends](asgi-sender-values-are-lost.md)

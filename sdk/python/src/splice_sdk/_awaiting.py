@@ -84,12 +84,25 @@ def is_waiting_for_event(task: "asyncio.Task[Any]") -> bool:
 
 async def wait_until_idle(state: InstanceState) -> None:
     """Return once no hold exists and the queued callbacks have run."""
-    await run_queued_callbacks()
+    await run_restartable_steps(state)
     while state.holds:
         if not state.idle_waiter or state.idle_waiter.done():
             state.idle_waiter = asyncio.get_running_loop().create_future()
         await asyncio.shield(state.idle_waiter)
+        await run_restartable_steps(state)
+
+
+async def run_restartable_steps(state: InstanceState) -> None:
+    """Run the queued callbacks, and continue past their limit while restartable tasks take steps.
+
+    A task that waits for a non-empty queue through another task has no hold between two items.
+    """
+    while True:
+        step_count = state.restartable_step_count
         await run_queued_callbacks()
+        has_callbacks = bool(getattr(asyncio.get_running_loop(), "_ready", None))
+        if not has_callbacks or state.restartable_step_count == step_count:
+            return
 
 
 async def run_queued_callbacks() -> None:

@@ -54,6 +54,8 @@ class InstanceState:
         self.replica_dirty_parts: OrderedDict[int, None] | None = None
         # Commands and `mark_dirty` calls while inactive. Each is evidence of a state change.
         self.inactive_operation_count = 0
+        # How often a task has returned from `asgi.wait_restartable`.
+        self.restartable_step_count = 0
         self.is_move_forced = False
         # Whether the move must be refused if it would cost the service its replica.
         self.is_move_protected = False

@@ -90,6 +90,7 @@ class Host:
             self.task_holds[task] = Hold(self.instance, owner.describe())
             task.add_done_callback(lambda _: self.task_holds.pop(task).release())
         self.task_holds[task].acquire()
+        self.instance.restartable_step_count += 1
 
     def release_task_hold(self, task: "asyncio.Task[Any] | None") -> None:
         if hold := self.task_holds.get(task):
