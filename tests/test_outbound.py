@@ -231,6 +231,23 @@ def test_unlisted_destination_refuses_a_move_with_the_setting(
         destination.exchange_bytes(client, peer)
 
 
+def test_bound_source_address_refuses_a_move_with_the_setting(
+    cluster: Cluster, destination: Destination
+) -> None:
+    with open_client(cluster, "bound", destination) as client:
+        client.execute(
+            f"direct = socket.create_connection({destination.address}, 9, ('127.0.0.9', 0))"
+        )
+        refusal = wait_until(lambda: read_refusal(cluster, "bound"), "the refusal")
+        setting = f"--outbound-resettable {destination.text}"
+        assert setting in refusal
+        assert "source address" in refusal
+        assert "reconnect" not in refusal
+        cluster.run_command("service", "update", "bound", *setting.split())
+        wait_until(lambda: read_refusal(cluster, "bound") is None, "the end of the refusal")
+        move_service(cluster, "bound")
+
+
 def test_changed_list_applies_only_to_later_connections(
     cluster: Cluster, destination: Destination
 ) -> None:

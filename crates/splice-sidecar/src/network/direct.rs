@@ -36,6 +36,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Peer {
     Destination(SocketAddr),
+    /// The child has chosen the source address of this connection, so no gateway can carry it.
+    BoundDestination(SocketAddr),
     /// A client of this exposed address.
     Exposed(SocketAddr),
     /// It has sent datagrams to a socket that is still open, and knows that by the host's address.
@@ -81,7 +83,7 @@ impl DirectConnections {
         let (mut peers, access) = (self.list_peers(min_age), get_access());
         let resettable = access.as_ref().map_or(&[][..], |it| &it.outbound.resettable);
         peers.retain(|peer| {
-            !matches!(*peer, Peer::Destination(it) | Peer::Datagrams(it) if is_listed(resettable, it))
+            !matches!(*peer, Peer::Destination(it) | Peer::BoundDestination(it) | Peer::Datagrams(it) if is_listed(resettable, it))
         });
         peers
     }
@@ -188,6 +190,10 @@ impl Peer {
                      ones, and `--outbound-resettable` lets a move reset it"
                 ),
             },
+            Self::BoundDestination(address) => format!(
+                "no gateway can carry it, because the program has bound its source address; \
+                 `splice service update NAME --outbound-resettable {address}` lets a move reset it"
+            ),
             Self::Datagrams(address) => format!(
                 "`splice service update NAME --outbound-resettable {address}` lets a move end it"
             ),
@@ -199,7 +205,9 @@ impl Peer {
 impl fmt::Display for Peer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Destination(address) => write!(formatter, "a connection to {address}"),
+            Self::Destination(address) | Self::BoundDestination(address) => {
+                write!(formatter, "a connection to {address}")
+            }
             Self::Exposed(address) => write!(formatter, "a client of the exposed port {address}"),
             Self::Datagrams(address) => write!(formatter, "a UDP session with {address}"),
             Self::Resolver(address) => write!(formatter, "an unanswered DNS query to {address}"),

@@ -189,7 +189,10 @@ impl TcpOutbound {
     }
 
     async fn relay_directly(self: Rc<Self>, id: PacketId, flow: Flow) {
-        let peer = Peer::Destination(flow.destination);
+        let peer = match get_chosen_ip(flow.source) {
+            Some(_) => Peer::BoundDestination(flow.destination),
+            None => Peer::Destination(flow.destination),
+        };
         let registration = self.network.direct.admit_connection(peer).await;
         let connection =
             self.run_until_abandoned(flow, ABANDONMENT_CHECK_INTERVAL, connect_from_host(flow));
