@@ -40,8 +40,26 @@ and the gateway disagreed on where HTTP/1 ends.
 `Connection: close` on every request would also protect a handler that ignores the body of a `POST`. It was not built: the server repeats
 that header, and the client would lose its connection after each request.
 
-HTTP/1 on `tcp` and `tls` stays unchanged. Those URLs promise the client's bytes, and a rewrite would have to guess the protocol and parse every
-response. In its namespaces the server sees the client's own address, so it is as safe as without Splice. Without them it sees the host's private address, which Rack trusts:
+## HTTP/1 on `tcp` and `tls`
+
+Those URLs promise the client's bytes. In its namespaces the server sees the client's own address, so it is as safe as without Splice, and nothing is
+rewritten. The same holds with `--proxy-protocol`. Otherwise it sees the host's private address, which Rack trusts, and a client could choose its address.
+
+| option | result |
+|---|---|
+| Refuse these URLs without namespaces | Not built. It breaks Redis on `tcp`, the documented example of 0.4.0. |
+| Connect from the client's address | Not built. On the host's network that needs `CAP_NET_ADMIN` and routing rules. |
+| Detect HTTP as on `ws` | Not built. That withholds an incomplete line, which stalls other protocols, and it rewrites only one request. |
+| Reset every stream that has such a header | Not built. It refuses clients behind their own proxy, and the server still lacks the real address. |
+| Pass the first line while classifying it | Chosen. The new headers follow the request line, so no byte waits until the stream is known to be HTTP. |
+
+We had assumed that this needs a parser for responses, to learn whether an upgrade succeeded. It does not: the line after any request is classified
+in the same way, and WebSocket frames are no request line.
+
+Two classes are not enough. `GET /` is both an inline Redis command and a request of HTTP/0.9, after which some servers parse headers. Such a stream
+passes unchanged, and is reset at the colon of a proxy's header. So is anything after a request that is not another request.
+
+The sidecar cannot read TLS that the server terminates itself, so that case remains:
 `tests/known_bugs/scripts/forward_without_namespaces_passes_claim.py`.
 
 The cost in CPU time was not measured. `tests/test_forward_headers.py` runs Node's HTTP/1 and HTTP/2 servers.

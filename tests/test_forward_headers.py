@@ -1,7 +1,9 @@
 """A forwarded HTTP server gets its client's real address, and never the client's own claim."""
 
+import contextlib
 import json
 import socket
+import ssl
 import subprocess
 from collections.abc import Iterator
 
@@ -100,6 +102,39 @@ def test_each_http1_request_names_its_client(
         for request in requests * 2:
             client.sendall(request.encode())
             assert json.loads(read_response(reader)[1]) == expected
+
+
+@pytest.fixture(scope="module")
+def host_ports(cluster: Cluster) -> dict[str, int]:
+    ports = {scheme: cluster.allocate_port() for scheme in ("tcp", "tls")}
+    urls = [f"--listen={scheme}://0.0.0.0:{port}" for scheme, port in ports.items()]
+    options = [*urls, "--env=SPLICE_NAMESPACES=off"]
+    cluster.run_command("service", "create", "host", *options, "--", *build_command("http"))
+    return ports
+
+
+@pytest.mark.parametrize(("scheme", "http_scheme"), [("tcp", "http"), ("tls", "https")])
+def test_server_without_namespaces_gets_no_claim_on_a_raw_url(
+    cluster: Cluster, host_ports: dict[str, int], scheme: str, http_scheme: str
+) -> None:
+    address = cluster.gateways[0].public_ip, host_ports[scheme]
+    client = socket.create_connection(address, SOCKET_TIMEOUT_S, (CLIENT_IP, 0))
+    if scheme == "tls":
+        client = cluster.create_tls_context().wrap_socket(client, server_hostname="localhost")
+    claims = "".join(f"{name}: {value}\r\n" for name, value in CLAIMS.items())
+    head = f"POST / HTTP/1.1\r\nHost: localhost\r\n{claims}"
+    requests = [
+        f"{head}Content-Length: 2\r\n\r\nab",
+        f"{head}Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n{claims}\r\n",
+    ]
+    expected = describe_request(CLIENT_IP, http_scheme, 2)
+    with client, client.makefile("rb") as reader:
+        client.sendall("".join(requests * 2).encode())
+        assert [json.loads(read_response(reader)[1]) for _ in range(4)] == [expected] * 4
+        # Node accepts headers after a request line of HTTP/0.9.
+        client.sendall(f"GET /\r\n{claims}\r\n".encode())
+        with contextlib.suppress(ConnectionResetError, ssl.SSLEOFError):
+            assert reader.read() == b""
 
 
 @pytest.mark.parametrize("scheme", ["wss", "tls"])

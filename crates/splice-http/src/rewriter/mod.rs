@@ -1,6 +1,7 @@
 //! Replaces a client's own claims about its address with the real one, as a reverse proxy does.
 
 mod origin;
+mod raw;
 #[cfg(test)]
 mod tests;
 
@@ -9,6 +10,7 @@ use std::io;
 use httparse::{EMPTY_HEADER, Status};
 pub use origin::ClientOrigin;
 use origin::is_proxy_header;
+use raw::{ClaimScanner, StartLine, StartLineKind};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,6 +22,7 @@ use crate::{
 
 /// One call stops after this much output, because literals expand an HTTP/2 header block.
 const OUTPUT_STEP_LEN: usize = 32 << 10;
+const HEAD_ENDS: &[&[u8]] = &[b"\n\r\n", b"\n\n"];
 
 /// Rewrites the input of one stream, if that is an HTTP/1 request or an HTTP/2 connection. Any
 /// other protocol passes unchanged.
@@ -32,6 +35,8 @@ pub struct RequestRewriter {
     unparsed: Vec<u8>,
     /// The prefix of `unparsed` in which the current head, line or header block does not end.
     scanned_len: usize,
+    /// The gateway has not split the stream, so any number of HTTP/1 requests may follow each other.
+    is_raw: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,11 +55,40 @@ enum Position {
         decoder: Decoder,
         remaining_len: usize,
     },
+    /// In a raw stream, a line that passes unchanged while it is classified.
+    StartLine {
+        line: StartLine,
+        scanner: ClaimScanner,
+        follows_request: bool,
+    },
+    /// In a raw stream, the headers after this request line, which has passed.
+    Headers(Vec<u8>),
+    /// The rest of a raw stream in which the server may find requests, although the rewriter cannot.
+    Ambiguous(ClaimScanner),
+}
+
+impl Position {
+    fn create_start_line(follows_request: bool) -> Self {
+        let (line, scanner) = Default::default();
+        Self::StartLine { line, scanner, follows_request }
+    }
 }
 
 impl RequestRewriter {
     pub fn new(origin: ClientOrigin) -> Self {
-        Self { origin, position: Position::Start, unparsed: Vec::new(), scanned_len: 0 }
+        Self {
+            origin,
+            position: Position::Start,
+            unparsed: Vec::new(),
+            scanned_len: 0,
+            is_raw: false,
+        }
+    }
+
+    /// Rewrites HTTP/2 and every HTTP/1 request of a stream that the gateway has not parsed. It
+    /// withholds bytes only after a valid request line.
+    pub fn for_raw_stream(origin: ClientOrigin) -> Self {
+        Self { position: Position::create_start_line(false), is_raw: true, ..Self::new(origin) }
     }
 
     /// Rewrites only HTTP/2, and so never withholds the bytes of another protocol.
@@ -93,10 +127,44 @@ impl RequestRewriter {
                 self.position = position;
                 0
             }
-            Position::Head => return self.rewrite_head(input, output),
+            Position::Head => {
+                let Some(len) = find_end(input, HEAD_ENDS, &mut self.scanned_len)? else {
+                    return Ok(None);
+                };
+                return self.rewrite_head(&input[..len], output).map(|()| Some(len));
+            }
+            Position::StartLine { line, scanner, follows_request } => {
+                scanner.check_byte(input[0])?;
+                if let Some(kind) = line.push_byte(input[0]) {
+                    self.position = match kind {
+                        StartLineKind::Request(line) => Position::Headers(line),
+                        StartLineKind::Preface(len) => Position::Preface(len),
+                        StartLineKind::OtherProtocol if !*follows_request => Position::End,
+                        _ => Position::Ambiguous(std::mem::take(scanner)),
+                    };
+                }
+                1
+            }
+            Position::Headers(request_line) => {
+                let len = match input {
+                    [b'\n', ..] => Some(1),
+                    [b'\r', b'\n', ..] => Some(2),
+                    _ => find_end(input, HEAD_ENDS, &mut self.scanned_len)?,
+                };
+                let Some(len) = len else { return Ok(None) };
+                let head = [request_line, &input[..len]].concat();
+                self.scanned_len = 0;
+                return self.rewrite_head(&head, output).map(|()| Some(len));
+            }
+            Position::Ambiguous(scanner) => {
+                input.iter().try_for_each(|&byte| scanner.check_byte(byte))?;
+                input.len()
+            }
             // Some servers merge trailers into the headers.
             Position::Body(Body::Line(LineKind::Trailer, _)) => {
-                let Some(len) = self.find_end(input, &[b"\n"])? else { return Ok(None) };
+                let Some(len) = find_end(input, &[b"\n"], &mut self.scanned_len)? else {
+                    return Ok(None);
+                };
                 if &input[..len] == b"\r\n" {
                     self.position = Position::Body(Body::Length(0));
                 } else if is_proxy_header(get_field_name(&input[..len])) {
@@ -106,6 +174,11 @@ impl RequestRewriter {
                     return Err(create_error("a trailer of an HTTP request is malformed"));
                 }
                 len
+            }
+            // The server may have refused an upgrade, so a request can follow that too.
+            Position::Body(Body::Length(0)) if self.is_raw => {
+                self.position = Position::create_start_line(true);
+                0
             }
             // Whatever name the upgrade had, HTTP/2 starts with its preface.
             Position::Body(Body::Length(0)) => {
@@ -122,6 +195,9 @@ impl RequestRewriter {
                 body.consume_bytes(step).map_err(|_| create_error("an HTTP chunk is malformed"))?
             }
             Position::End => input.len(),
+            &mut Position::Preface(len) if self.is_raw && input[0] != PREFACE[len] => {
+                return Err(create_error("the preface of HTTP/2 is malformed"));
+            }
             &mut Position::Preface(len) => {
                 self.position = match len + 1 {
                     _ if input[0] != PREFACE[len] => Position::End,
@@ -159,13 +235,12 @@ impl RequestRewriter {
         Ok(Some(unchanged_len))
     }
 
-    fn rewrite_head(&mut self, input: &[u8], output: &mut Vec<u8>) -> io::Result<Option<usize>> {
-        let Some(head_len) = self.find_end(input, &[b"\n\r\n", b"\n\n"])? else { return Ok(None) };
-        let lines = Vec::from_iter(list_lines(&input[..head_len]));
+    fn rewrite_head(&mut self, head: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+        let lines = Vec::from_iter(list_lines(head));
         let mut headers = vec![EMPTY_HEADER; lines.len()];
         let mut request = httparse::Request::new(&mut headers);
         let (Ok(Status::Complete(_)), [request_line, header_lines @ .., empty_line]) =
-            (request.parse(&input[..head_len]), &lines[..])
+            (request.parse(head), &lines[..])
         else {
             return Err(create_error("the head of an HTTP request is malformed"));
         };
@@ -173,11 +248,15 @@ impl RequestRewriter {
         let should_close = may_hide_request(request.method.unwrap_or_default(), &body);
         let has_upgrade = list_values(request.headers, "upgrade").next().is_some();
         self.position = match body {
-            Body::Length(_) if !has_upgrade => Position::End,
+            // A tunnel stays unchanged. A server that opens none closes the connection.
+            _ if self.is_raw && request.method == Some("CONNECT") => Position::End,
+            Body::Length(_) if !has_upgrade && !self.is_raw => Position::End,
             body => Position::Body(body),
         };
+        if !self.is_raw {
+            output.extend_from_slice(request_line);
+        }
         // The new headers come first, so a server that ignores those past a limit still gets them.
-        output.extend_from_slice(request_line);
         for (name, value) in self.origin.list_headers() {
             output.extend(format!("{name}: {value}\r\n").as_bytes());
         }
@@ -192,18 +271,22 @@ impl RequestRewriter {
             }
         }
         output.extend_from_slice(empty_line);
-        Ok(Some(head_len))
+        Ok(())
     }
+}
 
-    /// Returns the length of `input` up to the end of the first of `delimiters`.
-    fn find_end(&mut self, input: &[u8], delimiters: &[&[u8]]) -> io::Result<Option<usize>> {
-        let is_end = |&len: &usize| delimiters.iter().any(|it| input[..len].ends_with(it));
-        let end = (self.scanned_len..=input.len()).find(is_end);
-        self.scanned_len = if end.is_some() { 0 } else { input.len() };
-        match self.scanned_len {
-            ..=MAX_BLOCK_LEN => Ok(end),
-            _ => Err(create_error("the head or a trailer of an HTTP request exceeds 256 KiB")),
-        }
+/// Returns the length of `input` up to the end of the first of `delimiters`.
+fn find_end(
+    input: &[u8],
+    delimiters: &[&[u8]],
+    scanned_len: &mut usize,
+) -> io::Result<Option<usize>> {
+    let is_end = |&len: &usize| delimiters.iter().any(|it| input[..len].ends_with(it));
+    let end = (*scanned_len..=input.len()).find(is_end);
+    *scanned_len = if end.is_some() { 0 } else { input.len() };
+    match *scanned_len {
+        ..=MAX_BLOCK_LEN => Ok(end),
+        _ => Err(create_error("the head or a trailer of an HTTP request exceeds 256 KiB")),
     }
 }
 

@@ -151,3 +151,87 @@ fn http2_after_an_upgrade_of_any_name_is_rewritten() {
         }
     }
 }
+
+fn rewrite_raw_stream(input: &[u8], step_len: usize) -> io::Result<Vec<u8>> {
+    let rewriter = RequestRewriter::for_raw_stream(create_origin("192.0.2.1", false));
+    rewrite_input(rewriter, input, step_len)
+}
+
+#[test]
+fn every_request_of_a_raw_stream_is_rewritten() {
+    let template = "\r\nGET / HTTP/1.1\r\n<><claim>\r\nGET / HTTP/1.0\n<>\nGET / HTTP/1.1\r\n<>\r\n\
+         PUT / HTTP/1.1\r\n<>Content-Length: 12\r\n<claim>\r\nX-Real-IP: 2\
+         PUT / HTTP/1.1\r\n<>Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n<claim>\r\n\
+         GET / HTTP/1.1\r\n<>Upgrade: refused\r\n\r\n\
+         GET / HTTP/1.1\r\n<><claim>Upgrade: websocket\r\n\r\n\x02\x03abc";
+    let headers = "Forwarded: for=192.0.2.1;proto=http\r\nX-Forwarded-For: 192.0.2.1\r\n\
+         X-Forwarded-Proto: http\r\nX-Real-IP: 192.0.2.1\r\n";
+    let input = template.replace("<>", "").replace("<claim>", "X-Forwarded-For: 1\r\n");
+    let expected = template.replace("<>", headers).replace("<claim>", "");
+    for step_len in STEP_LENS {
+        let output = rewrite_raw_stream(input.as_bytes(), step_len).unwrap();
+        assert_eq!(String::from_utf8(output).unwrap(), expected);
+    }
+}
+
+#[test]
+fn http2_in_a_raw_stream_is_rewritten() {
+    for start in [&b""[..], b"GET / HTTP/1.1\r\nUpgrade: h2c\r\n\r\n"] {
+        let mut input = [start, PREFACE].concat();
+        append_frame(&mut input, HEADERS, END_HEADERS, 3, b"\x40\x09x-real-ip\x011\x40\x01a\x01b");
+        for step_len in STEP_LENS {
+            let output = rewrite_raw_stream(&input, step_len).unwrap();
+            let index = output.windows(PREFACE.len()).position(|it| it == PREFACE).unwrap();
+            assert_eq!(decode_blocks(&output[index..]), [[("a".into(), "b".into())]]);
+        }
+    }
+}
+
+#[test]
+fn other_protocol_in_a_raw_stream_passes_unchanged_and_at_once() {
+    for input in [
+        &b"\x16\x03\x01\nGET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n"[..],
+        b"*1\r\n$35\r\nGET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n\r\n",
+        b"EHLO a\r\nDATA\r\nX-Originating-IP: 1\r\n",
+        b"GET /key\r\nSET /key X-Real-IP:\r\n",
+        b"OPTIONS rtsp://a RTSP/1.0\r\nCSeq: 1\r\n\r\n",
+        b"PRIVMSG",
+    ] {
+        for len in 0..=input.len() {
+            for step_len in STEP_LENS {
+                assert_eq!(rewrite_raw_stream(&input[..len], step_len).unwrap(), &input[..len]);
+            }
+        }
+    }
+}
+
+#[test]
+fn tunnel_in_a_raw_stream_passes_unchanged() {
+    let tunnel = b"\r\n\r\nGET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n";
+    let output = rewrite_raw_stream(&[&b"CONNECT a:80 HTTP/1.1"[..], tunnel].concat(), 1).unwrap();
+    assert!(output.ends_with(&[&b"Connection: close"[..], tunnel].concat()));
+}
+
+#[test]
+fn claim_after_an_invalid_request_line_is_refused() {
+    let long_line = [&b"GET /"[..], &[b'a'; MAX_BLOCK_LEN], b" HTTP/1.1\r\n"].concat();
+    for start in [
+        &b"GET /\r\n"[..],
+        b"GET a\r\n",
+        b"PUT\t/ HTTP/1.1\r\n",
+        b"\x0b\xa0PUT\x85a HTTP/1.1\r\n",
+        b"GET / HTTP/1.2\r\n",
+        b"GET / HTTP/1.1\r",
+        b"OPTIONS * RTSP/1.0\r\n",
+        b"GET / HTTP/1.1\r\n\r\n\0\r\nGET / HTTP/1.1\r\n",
+        b"PRI * HTTP/2.0\r\n",
+        &long_line,
+    ] {
+        for claim in [&b"x_real_ip : 1\r\n\r\n"[..], &[b"\r\n", PREFACE].concat()] {
+            for step_len in STEP_LENS {
+                let result = rewrite_raw_stream(&[start, claim].concat(), step_len);
+                assert!(result.is_err(), "{}", start.escape_ascii());
+            }
+        }
+    }
+}

@@ -36,13 +36,24 @@ impl ForwardArguments {
         self.address.is_some()
     }
 
-    /// Returns `None` if `client` is a trusted proxy, or is not known to speak HTTP.
-    pub(super) fn create_rewriter(&self, client: &ClientInfo) -> Option<RequestRewriter> {
+    /// Returns `None` if `client` is a trusted proxy, or if its stream needs no rewrite.
+    ///
+    /// A server without namespaces or a PROXY header sees its host as the peer, and may take that
+    /// for a trusted proxy. So it must get no client's claim on any URL.
+    pub(super) fn create_rewriter(
+        &self,
+        client: &ClientInfo,
+        has_namespaces: bool,
+    ) -> Option<RequestRewriter> {
         let ip = client.client_address.ip().to_canonical();
-        let origin = ClientOrigin { ip, has_tls: client.protocol != Scheme::Ws };
+        let origin =
+            ClientOrigin { ip, has_tls: !matches!(client.protocol, Scheme::Ws | Scheme::Tcp) };
         match client.protocol {
             _ if self.trusted_proxies.iter().any(|network| network.contains(&ip)) => None,
             Scheme::Ws | Scheme::Wss => Some(RequestRewriter::new(origin)),
+            _ if !has_namespaces && !self.proxy_protocol => {
+                Some(RequestRewriter::for_raw_stream(origin))
+            }
             Scheme::Tls => Some(RequestRewriter::for_http2(origin)),
             _ => None,
         }

@@ -154,7 +154,7 @@ impl Forwarder {
             let client = Client::new(info.client_address.ip(), self.launch.is_single_machine);
             Relay::new(stream, client, Vec::new())
         };
-        relay.set_rewriter(self.arguments.create_rewriter(&info));
+        relay.set_rewriter(self.arguments.create_rewriter(&info, self.isolation.is_ok()));
         if matches!(info.protocol, Scheme::Ws | Scheme::Wss) {
             relay.expect_http_response();
         }
