@@ -9,9 +9,4 @@ stops the run there. It was not shown on a cluster.
 **Cause.** The holder deferred control's query until a gateway would acknowledge its ping, and none had when the query
 expired. Why the acknowledgement took over 2 s was not traced.
 
-**Fix.** None, and none was attempted. The replica is in sync, so the failover should lose nothing.
-
-**Cost.** None.
-
-**Test.** The third case of `tests/known_bugs/scripts/late_acknowledgement_deposes_holder.py`, which is expected to
-fail.
+**Fix.** The holder was [a source at its release](isolated-host-wins-in-move.md), whose pings skipped its finished links.

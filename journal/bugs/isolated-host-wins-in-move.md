@@ -15,6 +15,6 @@ Control ignores a request for promotion from a target's replica until the move i
 
 **Wrong guess.** A target that loses only the gateways seemed to keep its clients stalled until the partition ended. It is moved after 18 s, like any holder in that state.
 
-**Not fixed.** Control promotes a replica whose answer is 75 ms ahead of the holder's acknowledgement, and a replica cannot show that it reaches a gateway. So an isolated replica wins against a holder whose
-path to control is late at that moment, as in 2 of 6,000 simulated rounds. One of those two was a repeated query, in which the replica now waits 300 ms more. Doing so for 2 s after any query made 3 of 600 seeds miss the
-deadline of a real failover. A complete fix needs the gateways to dial the replica during the query.
+**A late holder.** Control promotes a replica whose answer is 75 ms ahead of the holder's acknowledgement, and a replica could not show that it reaches a gateway. So an isolated replica won against a holder whose
+path to control was late at that moment, as in 2 of 6,000 simulated rounds. One of those two was a repeated query, in which the replica now waits 300 ms more. Doing so for 2 s after any query made 3 of 600 seeds miss the
+deadline of a real failover. The complete fix is that [the gateways dial the replica](../replica-probes.md) during the query.

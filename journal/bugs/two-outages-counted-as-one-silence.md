@@ -13,7 +13,7 @@ timeout, which was in the second spike. So the time between the spikes counted a
 
 **Test.** `unanswered_probe_is_repeated_throughout_the_longest_timeout`. The four seeds pass.
 
-## Open: a holder whose acknowledgement is late
+## A holder whose acknowledgement is late
 
 Seeds 3076 and 3621 fail with "a delay deposed a holder that reaches control". There the private network is stalled, and the holder's
 acknowledgement of control's query arrives over 75 ms after the replica's, because several exchanges with control in a row are lost.
@@ -22,4 +22,4 @@ dead one, so a longer wait would lengthen the stall of every real failover.
 
 A build in which the replica waits 150 ms was tried and undone. Both seeds passed, but 6 of seeds 0 to 299 then missed the simulator's
 bound on a failover, against none before. Any finite wait leaves the same race.
-`tests/known_bugs/scripts/late_acknowledgement_deposes_holder.py` shows it.
+The replica now wins it only if [a gateway reaches it](../replica-probes.md).

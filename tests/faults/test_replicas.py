@@ -252,3 +252,20 @@ def test_replica_is_not_in_sync_if_a_firewall_drops_probes(tmp_path: Path) -> No
             result = lab.run_command("service", "update", "ledger", "--replicas=1", check=False)
         assert "allow UDP" in result.stderr
         assert service.read_route()["failover_count"] == 0
+
+
+def test_isolated_replica_does_not_replace_a_holder_without_control(tmp_path: Path) -> None:
+    with run_replica_scenario(tmp_path, "default") as scenario:
+        lab, route = scenario.lab, scenario.wait_for_protection()
+        holder, replica = route["holder"], route["replicas"][0]
+        lab.add_partition(f"--from={holder['host']}", "--to=control")
+        lab.add_partition(f"--from={replica['host']}", f"--to=gateway,{holder['host']}")
+
+        def list_replica_ids() -> list[str]:
+            return [it["instance_id"] for it in scenario.service.read_route()["replicas"]]
+
+        wait_until(lambda: replica["instance_id"] not in list_replica_ids(), "the query's end")
+        assert scenario.service.read_route()["holder"]["instance_id"] == holder["instance_id"]
+        scenario.load.wait_for_progress()
+        lab.heal_partitions()
+        scenario.wait_for_protection()

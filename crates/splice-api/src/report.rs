@@ -121,6 +121,8 @@ pub enum InstanceReport {
     RedirectExtended { epoch: Epoch },
     /// The holder has received `InstanceView::replica_query`, but its event loop is busy or, with
     /// `is_isolated`, it hears no gateway. It needs `InstanceView::accepts_move_protection`.
+    /// From a restored replica it means that no gateway has reached it, and needs
+    /// `InstanceView::is_replica_probed`.
     ReplicaQueryDeferred { query: MapVersion, is_isolated: bool },
     /// The holder got SIGTERM and asks to be moved. It exits in `remaining_ms`, moved or not. It
     /// needs `InstanceView::accepts_termination_deadline`.

@@ -126,6 +126,10 @@ pub struct GatewayService {
     /// may be cut off from control.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped_replica_epoch: Option<Epoch>,
+    /// Control chooses between the holder and this replica. The gateway dials it repeatedly, which
+    /// shows the replica that clients could reach it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queried_replica: Option<Placement>,
     /// The gateway refuses the clients of these URLs, also if `listen` has them.
     #[serde(default)]
     pub pending_listen: Vec<ListenUrl>,
@@ -289,6 +293,10 @@ pub struct InstanceView {
     /// `InstanceReport::ReplicaQueryAnswered` if it stays open or the peer is certainly lost.
     #[serde(default)]
     pub replica_query: Option<MapVersion>,
+    /// The gateways dial the replica during `replica_query`. Until one has reached it, it sends
+    /// `InstanceReport::ReplicaQueryDeferred` instead of its answer.
+    #[serde(default)]
+    pub is_replica_probed: bool,
     /// Control accepts `InstanceReport::MoveProtection`.
     #[serde(default)]
     pub accepts_move_protection: bool,

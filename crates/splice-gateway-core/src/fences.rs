@@ -1,8 +1,8 @@
 //! The gateway's part in a change of a URL's owner: it refuses the clients that have no owner yet,
 //! and relays control's refusals to the instances that have lost them. The drops of replicas take the
-//! same path to their holders.
+//! same path to their holders, and an empty relay probes a replica that may be promoted.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use splice_api::{GatewayView, ListenUrl, RouteFence};
 use splice_proto::{
@@ -14,6 +14,9 @@ use splice_proto::{
 
 use crate::directory::Entries;
 
+/// A replica that learns of its query late needs a probe after that.
+pub const REPLICA_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
 /// The unfinished ownership changes of this gateway's group.
 #[derive(Default)]
 pub struct Fences {
@@ -21,6 +24,7 @@ pub struct Fences {
     blocked_urls: BTreeMap<ServiceId, Vec<ListenUrl>>,
     open_fences: BTreeMap<ServiceId, OpenFence>,
     open_drops: BTreeMap<ServiceId, OpenDrop>,
+    queried_replicas: BTreeMap<ServiceId, Placement>,
 }
 
 /// The drop of a replica, of which `holder` may not know.
@@ -80,6 +84,17 @@ impl Fences {
         relays
     }
 
+    /// Iterates over an empty relay for each queried replica. Send each at once, and again after
+    /// [`REPLICA_PROBE_INTERVAL`] while it is listed. Only its arrival matters.
+    pub fn iter_replica_probes(&self) -> impl Iterator<Item = RefusalRelay> {
+        self.queried_replicas.iter().map(|(&service_id, &placement)| RefusalRelay {
+            service_id,
+            placement,
+            refusals: Refusals::default(),
+            replica_drop: None,
+        })
+    }
+
     /// Records that the instance has acknowledged `relay`.
     pub fn confirm_relay(&mut self, relay: &RefusalRelay) {
         if let Some(replica_drop) = relay.replica_drop {
@@ -110,13 +125,16 @@ impl Fences {
         let mut previous_fences = BTreeMap::new();
         let updated_ids = view.services.iter().map(|service| &service.route.service_id);
         for id in view.removed_services.iter().chain(updated_ids) {
+            self.queried_replicas.remove(id);
             previous_fences.extend(self.open_fences.remove_entry(id));
             for url in self.blocked_urls.remove(id).unwrap_or_default() {
                 entries.urls.remove(&url, &None);
             }
         }
         for service in &view.services {
-            self.block_urls(service.route.service_id, &service.pending_listen, entries);
+            let service_id = service.route.service_id;
+            self.block_urls(service_id, &service.pending_listen, entries);
+            self.queried_replicas.extend(service.queried_replica.map(|it| (service_id, it)));
         }
         for fence in &view.fences {
             self.block_urls(fence.service_id, &fence.released_urls, entries);

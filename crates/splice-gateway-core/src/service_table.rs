@@ -332,6 +332,7 @@ mod tests {
         let mut table = ServiceTable::new(Arc::new(Directory::new(Vec::new())), Balancer::new(1));
         let entry = GatewayService {
             dropped_replica_epoch: None,
+            queried_replica: None,
             name: String::new(),
             listen: Vec::new(),
             route: create_route(1, 1, 1),

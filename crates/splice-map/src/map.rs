@@ -37,6 +37,7 @@ struct PreviousView {
     query: Option<ActivityQuery>,
     replica_query: Option<MapVersion>,
     relayed_drop: Option<splice_proto::id::Epoch>,
+    queried_replica: Option<splice_proto::route::Placement>,
     instances: Vec<InstanceRecord>,
     summary: ServiceSummary,
 }
@@ -154,6 +155,7 @@ impl RouteMap {
             query: service.recovery.query,
             replica_query: service.replication.get_query().map(|query| query.version),
             relayed_drop: service.get_relayed_drop(),
+            queried_replica: service.get_queried_replica(),
             instances: service.instances.clone(),
             summary: service.build_summary(),
         };
@@ -204,6 +206,7 @@ impl RouteMap {
             || service.ownership.version == version
             || service.suspected_version != previous.suspected_version
             || service.get_relayed_drop() != previous.relayed_drop
+            || service.get_queried_replica() != previous.queried_replica
             || service.has_outbound_access_changed(&previous.instances, &self.cluster)
             || (self.cluster.is_version_4() && service.build_summary() != previous.summary)
         {

@@ -144,6 +144,7 @@ impl RouteMap {
                 replica: None,
                 dropped_replica_epoch: Epoch::default(),
                 replica_query: None,
+                is_replica_probed: false,
                 accepts_move_protection: false,
                 next_replica: None,
                 min_redirect_epoch: None,
@@ -185,6 +186,7 @@ impl RouteMap {
             replica: service.replication.get_ready_placement(),
             dropped_replica_epoch: service.replication.dropped_epoch,
             replica_query: service.get_replica_query(instance_id),
+            is_replica_probed: service.is_replica_probed(&self.cluster),
             accepts_move_protection: service.is_replicated() && self.cluster.is_version_4(),
             next_replica: service.replication.next_replica.as_ref().map(|it| it.placement),
             min_redirect_epoch: self.cluster.is_version_4().then_some(service.redirects.min_epoch),
@@ -314,6 +316,7 @@ fn describe_gateway_service(
         summary: Some(service.build_summary()),
         outbound: service.describe_outbound_access(cluster),
         dropped_replica_epoch: service.get_relayed_drop(),
+        queried_replica: service.get_queried_replica(),
         is_holder_suspected: service.suspected_version.is_some(),
     }
 }

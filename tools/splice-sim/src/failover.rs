@@ -18,6 +18,8 @@ pub const MAX_STEP_MS: usize = 12;
 const PROTECTION_TIMEOUT_MS: u64 = 30_000;
 /// After this long with the same instances, no earlier fault still has an effect.
 const SETTLE_TIME_MS: u64 = 300;
+/// Every tunnel has a link again within this time after an outage.
+const ATTACH_TIMEOUT_MS: u64 = 3_000;
 /// Every service runs outside a failed host within this time after control is available.
 const FAILOVER_TIMEOUT_MS: u64 = 1_500;
 /// The most that earlier delays may add to the instances' timeout, which grows from 0.2 to 1 s.
@@ -37,6 +39,7 @@ const MIN_FAILOVER_SPIKE_MS: u64 = 200;
 
 impl World {
     pub fn run_failover_rounds(&mut self) {
+        let mut outage_count = 0;
         for _ in 0..ROUND_COUNT {
             self.run_moves_and_gateway_faults();
             let services = self.wait_for_protection();
@@ -45,7 +48,14 @@ impl World {
                 0 => self.block_event_loop(service),
                 1 => self.lose_replica_without_quorum(service),
                 2 => self.crash_holder_twice(service.service_id),
-                3 => self.cut_off_all_hosts(),
+                3 => {
+                    outage_count += 1;
+                    // Three outages exceed the timeout of a tunnel that attaches in neither gap.
+                    if outage_count == 3 {
+                        self.run_until(self.environment.now_ms + ATTACH_TIMEOUT_MS);
+                    }
+                    self.cut_off_all_hosts();
+                }
                 4 => self.inject_delay_spikes(service.service_id),
                 5 => self.lose_segments(),
                 6 => self.stall_checkpoints(service),

@@ -74,3 +74,28 @@ impl World {
             .any(|it| it.launch.service_id == service.service_id && it.has_clients())
     }
 }
+
+#[test]
+fn isolated_replica_replaces_only_a_holder_that_no_gateway_hears() {
+    use crate::environment::{Environment, Options};
+
+    for seed in 0..12 {
+        let options = Options { has_replicas: true, ..Options::default() };
+        let mut world = World::new(Environment::new(seed, options));
+        let service = world.wait_for_protection().remove(0);
+        let [holder_id, replica_id] = world.list_protected_instances().unwrap()[0];
+        let (start_ms, is_holder_paused) = (world.environment.now_ms, seed % 4 == 3);
+        let end_ms = start_ms + 5_000;
+        let health = &mut world.instances.get_mut(&holder_id).unwrap().health;
+        match seed % 4 {
+            3 => health.paused_until_ms = end_ms,
+            index => health.control_cut_until_ms = start_ms + [600, 2_000, 5_000][index as usize],
+        }
+        world.instances.get_mut(&replica_id).unwrap().health.data_cut_until_ms = end_ms;
+        world.run_until(end_ms - 100);
+        let current = world.get_service(service.service_id);
+        let expected_id = if is_holder_paused { replica_id } else { holder_id };
+        assert_eq!(current.holder.map(|it| it.instance_id), Some(expected_id), "seed {seed}");
+        assert!(current.replicas.iter().all(|it| it.instance_id != replica_id), "seed {seed}");
+    }
+}

@@ -1,18 +1,19 @@
-//! Relays control's refusals to an instance that may be cut off from control.
+//! Relays control's refusals to an instance that may be cut off from control, and probes replicas.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rustls::pki_types::ServerName;
-use splice_gateway_core::RefusalRelay;
+use splice_gateway_core::{Fences, REPLICA_PROBE_INTERVAL, RefusalRelay};
 use splice_proto::{
     frame::{LinkMessage, Message},
-    id::Incarnation,
+    id::{Incarnation, InstanceId},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    task::JoinHandle,
+    time::{sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
 
@@ -20,6 +21,38 @@ use crate::data_path::DataPath;
 
 pub(super) const RELAY_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const MAX_CONCURRENT_RELAYS: usize = 32;
+
+/// One task for each queried replica, so that a dead one delays no other.
+#[derive(Default)]
+pub(super) struct ReplicaProbes(BTreeMap<InstanceId, JoinHandle<()>>);
+
+impl ReplicaProbes {
+    pub(super) fn update_tasks(
+        &mut self,
+        fences: &Fences,
+        incarnation: Incarnation,
+        data_path: &Arc<DataPath>,
+    ) {
+        let mut previous_tasks = mem::take(&mut self.0);
+        for probe in fences.iter_replica_probes() {
+            let instance_id = probe.placement.instance_id;
+            let task = (previous_tasks.remove(&instance_id)).unwrap_or_else(|| {
+                tokio::spawn(repeat_probe(probe, incarnation, data_path.clone()))
+            });
+            self.0.insert(instance_id, task);
+        }
+        previous_tasks.values().for_each(JoinHandle::abort);
+    }
+}
+
+async fn repeat_probe(probe: RefusalRelay, incarnation: Incarnation, data_path: Arc<DataPath>) {
+    loop {
+        if let Err(error) = send_relay(&probe, incarnation, &data_path).await {
+            tracing::debug!(%error, "cannot reach a queried replica");
+        }
+        sleep(REPLICA_PROBE_INTERVAL).await;
+    }
+}
 
 /// Returns once the instance has acknowledged the refusals.
 pub(super) async fn send_relay(

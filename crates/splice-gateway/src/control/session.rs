@@ -29,7 +29,7 @@ use super::{
     listeners::Listeners,
     load_reports::{build_profile, send_load_reports},
     predecessors::Predecessors,
-    relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
+    relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, ReplicaProbes, send_relay},
 };
 use crate::{
     certificates::Certificates, data_path::DataPath, dns::Authority, tickets::Ticketer,
@@ -59,6 +59,7 @@ pub(super) struct Session {
     pub(super) client: ControlClient,
     readiness: Readiness,
     services: RefCell<ServiceTable>,
+    replica_probes: RefCell<ReplicaProbes>,
     pub(super) listeners: RefCell<Listeners>,
     pub(super) predecessors: Predecessors,
     authority: Arc<Authority>,
@@ -87,6 +88,7 @@ impl Session {
         let DataPath { config, admission, directory, balancer, tcp, quic, udp, .. } = &*data_path;
         Self {
             services: ServiceTable::new(directory.clone(), balancer.clone()).into(),
+            replica_probes: RefCell::default(),
             listeners: RefCell::new(Listeners::new(
                 config.clone(),
                 admission.clone(),
@@ -288,6 +290,11 @@ impl Session {
         self.authority.apply_delta(&delta);
         self.data_path.outbound.apply_delta(&delta, incarnation);
         let update = services.apply_delta(delta, version, incarnation);
+        self.replica_probes.borrow_mut().update_tasks(
+            &services.fences,
+            incarnation,
+            &self.data_path,
+        );
         let has_listeners = self.lifecycle.get() != Lifecycle::Replaced;
         services
             .take_url_changes()

@@ -8,22 +8,22 @@ mod process;
 mod upgrade;
 mod worker;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 pub use acceptor::AcceptedConnection;
 use acceptor::Acceptor;
 pub use evacuation::Evacuation;
 use evacuation::Role;
 use process::Process;
-use splice_api::GatewayRegistration;
+use splice_api::{GatewayRegistration, OutboundListener};
 use splice_gateway_core::{
-    RefusalRelay,
+    REPLICA_PROBE_INTERVAL, RefusalRelay,
     upgrade::{ProcessSummary, ProcessTable},
 };
 use splice_map::Command;
 use splice_proto::{
     frame::{LinkMessage, Message},
-    id::Incarnation,
+    id::{Incarnation, InstanceId},
 };
 use upgrade::Upgrade;
 
@@ -50,6 +50,8 @@ pub struct Gateway {
     players: Vec<usize>,
     relays: Vec<(RefusalRelay, Socket)>,
     relayed_at_ms: u64,
+    /// When each queried replica gets its next probe.
+    probe_times_ms: BTreeMap<InstanceId, u64>,
 }
 
 impl Gateway {
@@ -77,6 +79,7 @@ impl Gateway {
             players: Vec::new(),
             relays: Vec::new(),
             relayed_at_ms: 0,
+            probe_times_ms: BTreeMap::new(),
         }
     }
 
@@ -111,6 +114,7 @@ impl Gateway {
         }
         if self.health.data_cut_until_ms <= environment.now_ms {
             self.relay_refusals(environment);
+            self.probe_replicas(environment);
         }
         self.run_clients(environment);
         if environment.options.has_udp {
@@ -168,6 +172,9 @@ impl Gateway {
         let mut heartbeat = newest.take_heartbeat(self.incarnation, environment);
         self.predecessors.merge_heartbeat(&mut heartbeat, environment.now());
         heartbeat.profile.failure_domain = get_zone(&self.name, environment.options);
+        // Control expects probes of replicas from the gateways that have this listener.
+        let address = ([0, 0, 0, 0], 0).into();
+        heartbeat.profile.outbound = Some(OutboundListener { address, is_dedicated: false });
         let mut workers = self.processes.iter().flat_map(|process| &process.workers);
         let is_applied = workers.all(|worker| worker.applied_version >= heartbeat.applied_version);
         assert!(
@@ -213,6 +220,29 @@ impl Gateway {
             }
             !should_exit
         });
+    }
+
+    fn probe_replicas(&mut self, environment: &mut Environment) {
+        let process = self.processes.last().expect("a gateway has a process");
+        let Environment { network, partition, now_ms, .. } = environment;
+        let previous_times_ms = mem::take(&mut self.probe_times_ms);
+        for RefusalRelay { placement, refusals, .. } in
+            process.services.fences.iter_replica_probes()
+        {
+            let mut time_ms = previous_times_ms.get(&placement.instance_id).copied().unwrap_or(0);
+            if let Some(listener) = network.get_mut(&placement.private_address)
+                && time_ms <= *now_ms
+                && listener.instance_id == placement.instance_id
+                && !partition.is_path_cut(&self.name, &listener.host)
+                && !partition.is_path_cut(&listener.host, &self.name)
+            {
+                time_ms = *now_ms + REPLICA_PROBE_INTERVAL.as_millis() as u64;
+                listener.connect_socket(Some(self.name.clone())).write_if_ready(|output, _| {
+                    output.extend(refusals.encode_relay(self.incarnation, None))
+                });
+            }
+            self.probe_times_ms.insert(placement.instance_id, time_ms);
+        }
     }
 
     fn relay_refusals(&mut self, environment: &mut Environment) {

@@ -96,6 +96,8 @@ fn reset_on_a_surviving_gateway_is_caught() {
         |index| index,
         70_000,
         |world| {
+            // The failover needs a gateway that reaches the replica.
+            world.run_until(world.environment.now_ms + 1_500);
             world.gateways.iter_mut().for_each(|it| it.health.data_cut_until_ms = u64::MAX);
         },
     );

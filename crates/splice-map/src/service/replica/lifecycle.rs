@@ -188,9 +188,9 @@ impl ServiceRecord {
             self.drop_next_replica();
         }
         let query = self.replication.get_query();
-        if query.is_some_and(|it| {
-            it.is_promotion_requested && it.has_replica_answered && !it.is_deferred
-        }) {
+        if query.is_some_and(|it| it.is_promotion_requested && it.has_replica_answered)
+            && !self.replication.is_query_deferred()
+        {
             self.promote_replica("the replica does not hear the holder", cluster);
         }
         if let Some(target) = self.get_ungranted_target().filter(|_| cluster.is_version_3()) {

@@ -159,7 +159,7 @@ impl Replication {
     }
 
     pub fn is_query_deferred(&self) -> bool {
-        self.get_query().is_some_and(|query| query.is_deferred)
+        self.get_query().is_some_and(|it| it.is_deferred || it.replica_isolated_at_ms.is_some())
     }
 
     /// Returns the placement to which the holder sends checkpoints.
@@ -179,7 +179,10 @@ impl Replication {
         self.exited_at_ms.iter_mut().chain(&mut self.unprotected_since_ms).for_each(visit);
         for replica in self.replica.iter_mut().chain(&mut self.next_replica) {
             visit(&mut replica.changed_at_ms);
-            replica.query.iter_mut().for_each(|query| visit(&mut query.asked_at_ms));
+            if let Some(query) = &mut replica.query {
+                visit(&mut query.asked_at_ms);
+                query.replica_isolated_at_ms.iter_mut().for_each(visit);
+            }
         }
     }
 

@@ -3,9 +3,12 @@
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::ReplicaState;
-use splice_proto::id::{Epoch, InstanceId, MapVersion};
+use splice_proto::{
+    id::{Epoch, InstanceId, MapVersion},
+    route::Placement,
+};
 
-use crate::{Since4, service::ServiceRecord, state::Cluster};
+use crate::{Since4, Since5, service::ServiceRecord, state::Cluster};
 
 /// A replica that does not hear its holder repeats its request within this time.
 const PROMOTION_REQUEST_VALIDITY_MS: u64 = 2_500;
@@ -27,6 +30,10 @@ pub(crate) struct ReplicaQuery {
     /// The holder's process runs, so the replica wins only if no gateway hears the holder.
     #[serde(with = "As::<Since4>")]
     pub is_deferred: bool,
+    /// Since then the replica is restored, but no gateway has reached it. It too wins only if no
+    /// gateway hears the holder.
+    #[serde(with = "As::<Since5>")]
+    pub replica_isolated_at_ms: Option<u64>,
 }
 
 impl ReplicaQuery {
@@ -40,6 +47,7 @@ impl ReplicaQuery {
             acknowledging_id: None,
             is_release_requested: false,
             is_deferred: false,
+            replica_isolated_at_ms: None,
         }
     }
 
@@ -56,6 +64,23 @@ impl ServiceRecord {
         let query = self.replication.get_query()?;
         (self.is_holder(instance_id) || self.is_replica(instance_id) && !query.is_for_release())
             .then_some(query.version)
+    }
+
+    /// Returns the replica that the gateways dial, because it may replace the holder.
+    pub fn get_queried_replica(&self) -> Option<Placement> {
+        self.replication.get_query().filter(|query| !query.is_for_release())?;
+        self.replication.get_ready_placement()
+    }
+
+    /// Returns whether every gateway dials the queried replica. Those of release 0.4.0 do not, and
+    /// they are the ones without an outbound listener.
+    pub fn is_replica_probed(&self, cluster: &Cluster) -> bool {
+        let gateways = cluster.get_group(self.spec.group_name()).iter_registered();
+        let mut profiles = gateways.filter_map(|it| it.steering.profile.as_ref()).peekable();
+        cluster.is_version_5()
+            && self.get_queried_replica().is_some()
+            && profiles.peek().is_some()
+            && profiles.all(|profile| profile.outbound.is_some())
     }
 
     /// Handles the holder's request to drop the replica of `epoch`.
@@ -117,7 +142,10 @@ impl ServiceRecord {
         let query = replica.query.as_mut().filter(|query| query.version == version)?;
         if query.is_release_requested {
             is_holder.then(|| self.drop_replica())?;
-        } else if *query.acknowledging_id.get_or_insert(instance_id) != instance_id {
+        } else if *query.acknowledging_id.get_or_insert(instance_id) != instance_id
+            // A restored replica stores no more checkpoints, so the holder's answer must drop it.
+            && query.replica_isolated_at_ms.is_none()
+        {
             replica.query = None;
         }
         Some(())
@@ -132,9 +160,18 @@ impl ServiceRecord {
         is_isolated: bool,
         cluster: &Cluster,
     ) -> Option<()> {
+        let is_replica = self.is_replica(instance_id) && cluster.is_version_5();
         let is_holder = self.is_holder(instance_id);
-        let replica = self.replication.replica.as_mut().filter(|_| is_holder)?;
+        let replica = self.replication.replica.as_mut().filter(|_| is_holder || is_replica)?;
         let query = replica.query.as_mut().filter(|query| query.version == version)?;
+        if is_replica {
+            // A repeated report must not undo the answer that followed it.
+            if !query.has_replica_answered && !query.is_for_release() {
+                (query.has_replica_answered, query.replica_isolated_at_ms) =
+                    (true, Some(cluster.time_ms));
+            }
+            return Some(());
+        }
         let is_contested = !query.is_for_release()
             && (replica.promotion_requested_at_ms)
                 .is_some_and(|at_ms| cluster.time_ms < at_ms + PROMOTION_REQUEST_VALIDITY_MS);
@@ -156,6 +193,7 @@ impl ServiceRecord {
         let query = query.filter(|query| query.version == version)?;
         // Otherwise the query would expire, and depose a holder that is only slow.
         query.has_replica_answered |= is_replica && !query.is_for_release();
+        query.replica_isolated_at_ms.take_if(|_| is_replica);
         if is_holder && query.is_for_release() {
             self.drop_replica();
         } else if is_holder {
