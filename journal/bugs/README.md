@@ -88,6 +88,7 @@
 - [A name server with delayed control traffic denied a new service](delayed-name-server.md)
 - [A server learned only after 121 s that a client had left an event stream without chunks](departed-event-stream-client.md)
 - [A deposed holder handled another service's request](deposed-holder-unfenced.md)
+- [A test counted the dial failures of a deleted service](dial-failures-of-a-deleted-service.md)
 - [The name server closed all but 16 concurrent TCP connections](dns-concurrent-tcp-queries.md)
 - [A service name with `--via--` resolved to another service's address](dns-gateway-label-in-service-name.md)
 - [A drain ended if its gateway was stopped for long](drain-ends-at-expiry.md)
