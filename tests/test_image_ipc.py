@@ -120,6 +120,20 @@ def test_unix_socket_outside_declared_paths_refuses(hosts: SeparateHosts, name: 
         assert "/control, which is neither shared nor" in hosts.attempt_refused_move(name)
 
 
+def test_unix_socket_refuses_unless_its_path_is_its_only_name(
+    hosts: SeparateHosts, name: str
+) -> None:
+    with hosts.connect_to_new_server(name) as client:
+        bind = "socket.create_server('/tmp/control', family=socket.AF_UNIX)"
+        client.execute(f"server = {bind}; os.link('/tmp/control', '/tmp/link')")
+        assert "whose file has several links" in hosts.attempt_refused_move(name)
+        client.execute(f"os.unlink('/tmp/link'); os.unlink('/tmp/control'); {bind}.close()")
+        assert "whose file has been replaced" in hosts.attempt_refused_move(name)
+        client.execute(f"os.unlink('/tmp/control'); server = {bind}")
+        for _ in range(2):
+            hosts.move_service(name)
+
+
 def test_longest_declared_path_decides(hosts: SeparateHosts, name: str) -> None:
     outer = hosts.shared_path / name
     options = f"--disposable-path={outer}", f"--shared-path={outer}/shared"

@@ -12,8 +12,11 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use netlink_packet_core::Emitable;
+use netlink_packet_sock_diag::unix::{UnixResponse, nlas::Nla};
 use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
 use crate::Cause;
 use crate::engine::files::{PathClass, ScratchDirectory, WriteLog};
@@ -33,15 +36,25 @@ pub struct SocketFile {
 }
 
 impl SocketFile {
-    pub(super) fn scan(process: &Process, name: &[u8], log: &WriteLog) -> Result<Self> {
+    pub(super) fn scan(
+        process: &Process,
+        name: &[u8],
+        response: &UnixResponse,
+        log: &WriteLog,
+    ) -> Result<Self> {
         let path = process.read_link("cwd")?.join(OsStr::from_bytes(name));
         let refuse =
             |text: &str| Cause::Descriptor(format!("the Unix socket {}, {text}", path.display()));
         let resolved = log.get_root().resolve_path(process.host_pid as u32, &path, false);
         let found = resolved.and_then(|path| Some((log.get_root().find_metadata(&path)?, path)));
         let Some((metadata, resolved)) = found.filter(|it| it.0.file_type().is_socket()) else {
-            bail!(refuse("whose file is gone"));
+            bail!(refuse("whose file is not at that path"));
         };
+        ensure!(
+            get_bound_inode(response) == Some(metadata.ino() as u32),
+            refuse("whose file has been replaced")
+        );
+        ensure!(metadata.nlink() == 1, refuse("whose file has several links"));
         ensure!(
             log.classify_path(&resolved) != PathClass::Host,
             refuse("which is neither shared nor disposable")
@@ -56,6 +69,17 @@ impl SocketFile {
             change_time: (metadata.ctime(), metadata.ctime_nsec()),
         })
     }
+}
+
+/// Returns the low 32 bits of the inode number of the file that `bind` has created.
+fn get_bound_inode(response: &UnixResponse) -> Option<u32> {
+    response.nlas.iter().find_map(|attribute| {
+        let Nla::Vfs(file) = attribute else { return None };
+        // The fields are private. The encoding has the inode, and then the device.
+        let mut words = [0u32; 2];
+        file.emit(words.as_mut_bytes());
+        Some(words[0])
+    })
 }
 
 /// Dropping it before [`Self::commit`] removes the files.

@@ -72,7 +72,7 @@ impl UnixDiagnostics {
 fn dump_sockets(options: &ProgramOptions) -> Result<HashMap<u64, UnixResponse>> {
     let socket =
         (options.create_socket)(libc::AF_NETLINK, libc::SOCK_RAW, libc::NETLINK_SOCK_DIAG)?;
-    let show_flags = ShowFlags::PEER | ShowFlags::RQLEN;
+    let show_flags = ShowFlags::PEER | ShowFlags::RQLEN | ShowFlags::VFS;
     let state_flags = StateFlags::from_bits_retain(u32::MAX);
     let request = UnixRequest { state_flags, inode: 0, show_flags, cookie: [0xff; 8] };
     let mut message = NetlinkMessage::from(SockDiagMessage::UnixRequest(request));
@@ -176,7 +176,8 @@ pub fn scan_socket(
     ensure!(is_paired || messages.is_empty(), refuse("with unread datagrams"));
     // An accepted socket has its listener's name, but does not own the file.
     let owns_file = name.first().is_some_and(|byte| *byte != 0) && (is_datagram || !is_paired);
-    let file = owns_file.then(|| SocketFile::scan(scanned.process, &name, log)).transpose()?;
+    let file =
+        owns_file.then(|| SocketFile::scan(scanned.process, &name, response, log)).transpose()?;
     Ok(UnixSocket {
         kind,
         name,
