@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, run_dev_cluster
+from cluster import Cluster, run_dev_cluster, wait_until
 from forwarded_server import (
     NOBODY_ID,
     EvaluatingClient,
@@ -58,8 +58,8 @@ def cluster(directory: Path) -> Iterator[Cluster]:
         yield running_cluster
 
 
-def connect_to_new_server(cluster: Cluster, name: str) -> EvaluatingClient:
-    command = build_evaluating_command(startup=STARTUP)
+def connect_to_new_server(cluster: Cluster, name: str, *options: str) -> EvaluatingClient:
+    command = build_evaluating_command(*options, startup=STARTUP)
     return EvaluatingClient(create_tcp_service(cluster, name, command))
 
 
@@ -133,3 +133,46 @@ def test_rename_has_the_rights_of_its_caller(cluster: Cluster, directory: Path) 
         assert client.evaluate(rename) == "EACCES"
         client.execute("spool.chmod(0o777)")
         assert client.evaluate(rename) is None
+
+
+def test_sleep_moves_after_an_ignored_signal(cluster: Cluster) -> None:
+    script = """
+import ctypes, sys
+libc = ctypes.CDLL(None)
+print(flush=True)
+eval(sys.argv[1])
+"""
+    calls = "libc.poll(0, 0, -1)", "libc.poll(0, 0, 10**6)", "libc.usleep(10**9)", "libc.sleep(999)"
+    with connect_to_new_server(cluster, "sleeps") as client:
+        command = f"[sys.executable, '-c', {script!r}, call]"
+        client.execute(f"children = [subprocess.Popen({command}, stdout=-1) for call in {calls}]")
+        client.execute("for child in children: child.stdout.readline()")
+        states = "{Path(f'/proc/{it.pid}/stat').read_text().split()[2] for it in children}"
+        for _ in range(2):
+            wait_until(lambda: client.evaluate(states) == {"S"}, "the children's sleep")
+            client.execute("for child in children: child.send_signal(signal.SIGURG)")
+            wait_until(lambda: client.evaluate(states) == {"S"}, "the restart of the sleep")
+            cluster.run_command("move", "sleeps")
+            client.execute("time.sleep(0.3)")
+            assert client.evaluate("[child.poll() for child in children]") == [None] * len(calls)
+
+
+def test_server_moves_while_threads_call_execve(cluster: Cluster) -> None:
+    script = """
+import _thread, ctypes, os, select, struct, sys
+libc, entry = ctypes.CDLL(None), ctypes.create_string_buffer(1)
+arguments = (ctypes.c_char_p * 4)(*map(str.encode, sys.orig_argv))
+# With so many entries, the thread spends much of its time in the call.
+environment = struct.pack("P", ctypes.addressof(entry)) * 200_000 + bytes(8)
+if os.path.exists("run"):
+    _thread.start_new_thread(libc.execve, (arguments[0], arguments, environment))
+    select.select([], [], [])
+"""
+    # Each call replaces all memory, so the pause has to copy it.
+    with connect_to_new_server(cluster, "execve", "--freeze-timeout-ms=20000") as client:
+        client.execute(f"Path('run').touch(); command = [sys.executable, '-Sc', {script!r}]")
+        client.execute("children = [subprocess.Popen(command) for _ in range(3)]")
+        for _ in range(4):
+            cluster.run_command("move", "execve")
+        client.execute("os.unlink('run')")
+        assert client.evaluate("[child.wait() for child in children]") == [0] * 3

@@ -170,7 +170,7 @@ impl Stopper<'_> {
             std::thread::yield_now();
         }
         let mut vdso_range = None;
-        while let Some(host_tid) = self.wait_for_interrupt(&mut running, deadline)? {
+        while let Some(host_tid) = self.wait_for_interrupt(stopped, &mut running, deadline)? {
             let registers = requests::get_registers(host_tid)?;
             let result = is_in_vdso(&stopped.process, &mut vdso_range, &registers);
             if result.as_ref().is_ok_and(|is_inside| !is_inside) {
@@ -198,6 +198,7 @@ impl Stopper<'_> {
     /// exit. All other stops are handled as usual, because a `vfork` waits for another process.
     fn wait_for_interrupt(
         &mut self,
+        stopped: &mut StoppedProcess,
         running: &mut BTreeSet<i32>,
         deadline: Instant,
     ) -> Result<Option<i32>> {
@@ -208,6 +209,13 @@ impl Stopper<'_> {
                 format!("threads {running:?} did not stop within {STOP_TIMEOUT:?}")
             })?;
             match stop {
+                // Whichever thread has called `execve` is now the only one, and has the leader's id.
+                Stop::Event { event: libc::PTRACE_EVENT_EXEC, .. }
+                    if tid == stopped.process.host_pid =>
+                {
+                    stopped.threads.clear();
+                    running.clear();
+                }
                 _ if !running.contains(&tid) => {}
                 Stop::Event { event: libc::PTRACE_EVENT_STOP, signal: libc::SIGTRAP } => {
                     return Ok(Some(tid));
@@ -233,7 +241,8 @@ impl Stopper<'_> {
                 Cause::Attribute("runs 32-bit code".into())
             );
             abort_restartable_sequence(&tracee, thread)?;
-            self.calls.observe_thread(&tracee, thread, self.clocks.read_now_ns());
+            let signaled_call = self.program.monitor.take_signaled_call(thread.host_tid);
+            self.calls.observe_thread(&tracee, thread, signaled_call, self.clocks.read_now_ns());
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Handles the ptrace stops of the running program, which must not notice its tracer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::OnceLock;
 
@@ -19,7 +19,7 @@ use crate::engine::program::Launch;
 use crate::engine::sys::ptrace::{
     deliver_signal, get_registers, get_reported_call, listen_for_continuation, set_registers,
 };
-use crate::engine::threads::interrupted::repeat_interrupted_call;
+use crate::engine::threads::interrupted::{InterruptedCall, repeat_interrupted_call};
 use crate::engine::tracer::Stop;
 
 #[derive(Default)]
@@ -31,12 +31,15 @@ pub struct Monitor {
     pub identities: OnceLock<IdentityTable>,
     /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
     stopped_tids: Mutex<BTreeSet<i32>>,
+    /// By thread, the last call that a signal has made the kernel restart under another number.
+    signaled_calls: Mutex<BTreeMap<i32, InterruptedCall>>,
 }
 
 impl Monitor {
     /// Lets the thread `tid` continue as it would without a tracer.
     pub fn handle_stop(&self, tid: i32, stop: Stop) {
         self.stopped_tids.lock().remove(&tid);
+        self.record_signaled_call(tid, stop);
         // A request fails only if the thread has been killed.
         let _ = match stop {
             Stop::Exited => Ok(()),
@@ -53,6 +56,22 @@ impl Monitor {
 
     pub fn is_stopped_by_signal(&self, host_pid: i32) -> bool {
         self.stopped_tids.lock().contains(&host_pid)
+    }
+
+    pub fn take_signaled_call(&self, tid: i32) -> Option<InterruptedCall> {
+        self.signaled_calls.lock().remove(&tid)
+    }
+
+    fn record_signaled_call(&self, tid: i32, stop: Stop) {
+        match stop {
+            Stop::Exited => _ = self.take_signaled_call(tid),
+            Stop::Signal(_) | Stop::Event { event: libc::PTRACE_EVENT_STOP, .. } => {
+                let call =
+                    get_registers(tid).ok().and_then(|it| InterruptedCall::from_registers(&it));
+                self.signaled_calls.lock().extend(call.map(|call| (tid, call)));
+            }
+            _ => {}
+        }
     }
 
     fn start_call(&self, tid: i32) -> io::Result<()> {

@@ -34,12 +34,24 @@ const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
 pub struct InterruptedCalls(FxHashMap<i32, InterruptedCall>);
 
 #[derive(Clone, Copy)]
-struct InterruptedCall {
+pub struct InterruptedCall {
     number: i64,
     return_address: u64,
     arguments: [u64; 6],
-    /// In the program's monotonic clock. It is never before the call's real deadline.
-    deadline_ns: i64,
+    /// In the program's monotonic clock. It is never before the call's real deadline, and is
+    /// `None` only until [`InterruptedCalls::observe_thread`] has seen the call.
+    deadline_ns: Option<i64>,
+}
+
+impl InterruptedCall {
+    /// Returns the call in `registers` if the kernel is about to replace its number.
+    pub fn from_registers(registers: &Registers) -> Option<Self> {
+        let number = registers.orig_rax;
+        let is_replaced =
+            registers.rax == ERESTART_RESTARTBLOCK && number >= 0 && number != RESTART_SYSCALL;
+        let (return_address, arguments) = (registers.rip, registers.get_arguments());
+        is_replaced.then_some(Self { number, return_address, arguments, deadline_ns: None })
+    }
 }
 
 enum TimeoutArgument {
@@ -64,7 +76,7 @@ fn find_relative_timeout(number: i64, arguments: &[u64; 6]) -> Option<TimeoutArg
 pub fn has_relative_timeout(number: i64, arguments: &[u64; 6]) -> bool {
     match find_relative_timeout(number, arguments) {
         Some(TimeoutArgument::Timespec(index, _)) => arguments[index] != 0,
-        timeout => timeout.is_some(),
+        timeout => timeout.is_some() || number == RESTART_SYSCALL,
     }
 }
 
@@ -104,10 +116,19 @@ pub fn repeat_interrupted_call(registers: &mut Registers) -> bool {
 
 impl InterruptedCalls {
     /// Records the call of a thread that has just stopped, and adjusts the registers to resume with.
-    pub fn observe_thread(&mut self, tracee: &Tracee, thread: &mut StoppedThread, now_ns: i64) {
+    /// `signaled_call` is the last one that a signal has interrupted since the previous stop.
+    pub fn observe_thread(
+        &mut self,
+        tracee: &Tracee,
+        thread: &mut StoppedThread,
+        signaled_call: Option<InterruptedCall>,
+        now_ns: i64,
+    ) {
         let registers = &mut thread.registers;
         let arguments = registers.get_arguments();
-        let mut known = self.0.remove(&thread.host_tid).filter(|call| call.arguments == arguments);
+        let mut known = signaled_call
+            .or(self.0.remove(&thread.host_tid))
+            .filter(|call| call.arguments == arguments);
         // The kernel may have prepared the restart, without the thread having run since.
         if registers.rax == RESTART_SYSCALL
             && known.is_some_and(|call| call.return_address == registers.rip + INSTRUCTION_LENGTH)
@@ -127,9 +148,9 @@ impl InterruptedCalls {
             Some(start_ns.saturating_add(join_time(tracee.read_value(address).ok()?)))
         };
         let start_ns = thread.sleep_start_ns.unwrap_or(now_ns);
-        let known_deadline = known.map(|call| call.deadline_ns);
+        let known_deadline = known.and_then(|call| call.deadline_ns);
         let deadline_ns = match find_relative_timeout(number, &arguments) {
-            None => return registers.rax = ERESTARTNOHAND,
+            None => return (registers.orig_rax, registers.rax) = (number, ERESTARTNOHAND),
             Some(TimeoutArgument::Timespec(_, Some(index))) if arguments[index] != 0 => {
                 read_deadline(now_ns, arguments[index])
             }
@@ -140,7 +161,7 @@ impl InterruptedCalls {
                 start_ns + i64::from(arguments[index] as i32) * NANOSECONDS_PER_MILLISECOND,
             )),
         };
-        if let Some(deadline_ns) = deadline_ns {
+        if deadline_ns.is_some() {
             self.0.insert(
                 thread.host_tid,
                 InterruptedCall { number, return_address: registers.rip, arguments, deadline_ns },
@@ -154,10 +175,10 @@ impl InterruptedCalls {
         if let Some(call) = call {
             registers.orig_rax = call.number;
         } else if registers.rax == ERESTART_RESTARTBLOCK && registers.orig_rax >= 0 {
-            // A SIGSTOP has interrupted the call before, so its number is lost.
+            // The kernel has restarted the call without a ptrace stop, so its number is lost.
             registers.rax = -i64::from(libc::EINTR);
         }
-        (registers, call.map(|call| call.deadline_ns))
+        (registers, call.and_then(|call| call.deadline_ns))
     }
 
     /// Gives the thread `host_tid` the restart block for the call in `registers`. If the call
@@ -190,6 +211,7 @@ impl InterruptedCalls {
         ptrace::interrupt(Pid::from_raw(host_tid))?;
         tracer.step_to_system_call(host_tid)?;
         registers.rax = get_registers(host_tid)?.rax;
+        let deadline_ns = Some(deadline_ns);
         self.0.insert(
             host_tid,
             InterruptedCall { number, return_address: registers.rip, arguments, deadline_ns },
