@@ -55,9 +55,13 @@ def run_listed_script(name: str) -> None:
         run_script(script, entry.get("arguments", []), entry["symptom"], base_port)
 
 
-@pytest.mark.known_bug
+def get_marker(name: str) -> pytest.MarkDecorator:
+    """Only the stage `upgrade` builds the previous release."""
+    return pytest.mark.upgrade if "needs_previous_release" in BUGS[name] else pytest.mark.known_bug
+
+
 @pytest.mark.xfail(raises=KnownBugError, strict=True, reason="a known issue of the README")
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.parametrize("name", [pytest.param(name, marks=get_marker(name)) for name in BUGS])
 def test_known_bug_is_fixed(name: str) -> None:
     run_listed_script(name)
 
