@@ -17,5 +17,20 @@ A target inherits its source's needs. Without that, a second move that followed 
 A move with `--to` to an unfit host is refused at once, and ignores the memory that other moves have reserved. Any other move waits, since a
 fit host may join.
 
-**Limit.** The features are those of the program's first host. A library or a child process that starts after a move to a richer CPU may detect
-more, and then fail after a move back. Requiring the features of every host so far would be safe, but each move to a richer host would be final.
+## Code that starts after a move
+
+At first the features were those of the program's first host. A library or a child process that starts after a move to a richer CPU detects
+more, and could crash after a move back. With `popcnt` hidden from one agent, that move back completed.
+
+| option | assessment |
+|---|---|
+| Require the features of every host so far | Safe, but each move to a richer host is final, even for Redis, which loads nothing. |
+| Compare the executable mappings with those after the restore | It forgets a child that has exited. It misses a library that is loaded again at the same address, and a repeated `execve` without ASLR. |
+| Hide features with CPUID faulting | It would keep every move possible. But `execve` resets it, and not every CPU or hypervisor has it. Not tried. |
+| **The filter reports `execve`, and `mmap` of a file with `PROT_EXEC`** | Chosen. Each adds the current host's features to the image for good, at the cost of one ptrace stop. |
+
+The target checks the set twice, because the program can load code between the header and the freeze. The first host's set stays separate for the
+XSAVE rule: a union would contain `xsavec`, which the first dynamic linker never saw. The report to the scheduler had been sent only after a
+change of the memory, and now also follows one of the features.
+
+**Limit.** Code that is already loaded can run `cpuid` for the first time after a move, as a lazily initialized library does. No system call shows that.

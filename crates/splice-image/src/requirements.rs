@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostRequirements {
-    /// The instruction set extensions that the program could detect at its start, with the names
-    /// of `/proc/cpuinfo`. Runtimes cache them, so every later host must have them.
+    /// The instruction set extensions that the program could detect whenever it loaded code, with
+    /// the names of `/proc/cpuinfo`. Runtimes cache them, so every later host must have them.
     pub cpu_features: BTreeSet<String>,
     /// The anonymous and shared memory of all processes, resident or swapped.
     pub memory_bytes: u64,

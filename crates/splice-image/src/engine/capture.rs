@@ -174,6 +174,7 @@ impl Capture<'_> {
         self.writer.send(&Record::Header {
             root_pid: launch.root.pid,
             host,
+            required_features: self.program.list_required_features(),
             clocks: self.clocks.take_sample(),
         })?;
         if let Some(table) = self.program.monitor.identities.get() {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ const INSTRUCTION_FLAG_PREFIXES: &[&str] = &[
 /// These add registers to the XSAVE area that glibc saves.
 const REGISTER_FEATURES: [&str; 3] = ["avx", "avx512f", "apx"];
 
+pub static CPU_FEATURES: LazyLock<BTreeSet<String>> = LazyLock::new(list_cpu_features);
+
 /// What the program may have cached about its host.
 #[derive(Serialize, Deserialize)]
 pub struct HostIdentity {
@@ -51,13 +54,12 @@ impl HostIdentity {
         Ok(Self { cpu_features, vdso: read_vdso(root)?.1, is_root_user })
     }
 
-    pub fn check_target(&self, target: &Self) -> Result<()> {
+    /// `required_features` includes those of this host, on which the program started.
+    pub fn check_target(&self, target: &Self, required_features: &BTreeSet<String>) -> Result<()> {
         let refusals = RefusalList::default();
         let refuse = |text: String| refusals.add(Cause::IncompatibleTarget(text).into());
-        let missing: Vec<&str> =
-            self.cpu_features.difference(&target.cpu_features).map(String::as_str).collect();
-        if !missing.is_empty() {
-            refuse(format!("lacks the CPU features {}", missing.join(", ")));
+        if let Err(cause) = check_cpu_features(required_features) {
+            refusals.add(cause.into());
         }
         // The target's sidecar has the service's environment too.
         let is_bound_now = std::env::var_os("LD_BIND_NOW").is_some_and(|value| !value.is_empty());
@@ -76,6 +78,15 @@ impl HostIdentity {
     }
 }
 
+/// Fails unless this host has all of `required_features`.
+pub fn check_cpu_features(required_features: &BTreeSet<String>) -> Result<(), Cause> {
+    let missing = Vec::from_iter(required_features.difference(&CPU_FEATURES).map(String::as_str));
+    match missing.join(", ") {
+        names if names.is_empty() => Ok(()),
+        names => Err(Cause::IncompatibleTarget(format!("lacks the CPU features {names}"))),
+    }
+}
+
 /// Returns a feature of `target` whose registers overflow an XSAVE area that was sized on `origin`.
 ///
 /// glibc saves all registers on the stack when it binds a function, and caches the size. XSAVEC skips
@@ -85,7 +96,7 @@ fn find_larger_state(origin: &BTreeSet<String>, target: &BTreeSet<String>) -> Op
     REGISTER_FEATURES.into_iter().find(is_added).filter(|_| !origin.contains("xsavec"))
 }
 
-pub fn list_cpu_features() -> BTreeSet<String> {
+fn list_cpu_features() -> BTreeSet<String> {
     // The kernel formats the file one CPU at a time, so this stops after the first.
     let mut lines =
         File::open("/proc/cpuinfo").into_iter().flat_map(|file| BufReader::new(file).lines());

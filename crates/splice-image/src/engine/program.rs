@@ -14,7 +14,7 @@ use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, Se
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SocketFlags, SocketType};
 
 use super::files::{HashCache, RootDirectory, WriteLog};
-use super::host::list_cpu_features;
+use super::host::CPU_FEATURES;
 use super::process::Process;
 use super::process_state::InheritedSettings;
 use super::seccomp::filter::FILTER;
@@ -73,7 +73,7 @@ pub fn run_exec_hook(channel: BorrowedFd<'_>) -> io::Result<()> {
 
 impl ProgramState {
     pub(crate) fn prepare(options: ProgramOptions) -> io::Result<(Self, OwnedFd)> {
-        let (state, channel, hook_channel) = Self::create(options, list_cpu_features())?;
+        let (state, channel, hook_channel) = Self::create(options, CPU_FEATURES.clone())?;
         let (monitor, supervisor) = (state.monitor.clone(), state.supervisor.clone());
         let options = state.options.clone();
         std::thread::Builder::new().name("image-tracer".into()).spawn(move || {
@@ -131,7 +131,11 @@ impl ProgramState {
 
     pub(crate) fn get_requirements(&self) -> HostRequirements {
         let memory_bytes = survey::measure_memory(self);
-        HostRequirements { cpu_features: self.cpu_features.clone(), memory_bytes }
+        HostRequirements { cpu_features: self.list_required_features(), memory_bytes }
+    }
+
+    pub(super) fn list_required_features(&self) -> BTreeSet<String> {
+        &self.cpu_features | &self.monitor.observations.lock().features.cpu_features
     }
 }
 

@@ -3,6 +3,7 @@
 //! A record is its postcard encoding and an optional payload. It travels in fragments, whose last
 //! byte says whether another fragment follows, and whether this one is compressed.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -42,6 +43,7 @@ pub enum Record {
     Header {
         root_pid: i32,
         host: HostIdentity,
+        required_features: BTreeSet<String>,
         clocks: ClockSample,
     },
     /// Defines the next [`FileId`].

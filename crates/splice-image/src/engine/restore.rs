@@ -12,7 +12,7 @@ use syscalls::Sysno;
 use super::batch::{Batch, words};
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
 use super::files::{DirectoryTarget, FileResolver};
-use super::host::{HostIdentity, list_cpu_features};
+use super::host::{CPU_FEATURES, HostIdentity, check_cpu_features};
 use super::identities::{TableBuilder, install_translation};
 use super::memory::pages::write_pages;
 use super::memory::vdso::VdsoRedirection;
@@ -141,7 +141,9 @@ impl Restorer {
             version == FORMAT_VERSION,
             Cause::IncompatibleTarget(format!("cannot read images of version {version}"))
         );
-        let (Record::Header { root_pid, host, clocks }, _) = input.receive_record()? else {
+        let (Record::Header { root_pid, host, required_features, clocks }, _) =
+            input.receive_record()?
+        else {
             bail!("the image has no header")
         };
         let clocks = ClockOffsets::continue_from(clocks);
@@ -158,8 +160,8 @@ impl Restorer {
         ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);
         let mut skeleton = Skeleton::create(root.clone())?;
         let tracee = &skeleton.get_mut(root_pid)?.tracee;
-        let own_host = HostIdentity::read(tracee, list_cpu_features(), launch.is_root_user)?;
-        host.check_target(&own_host)?;
+        let own_host = HostIdentity::read(tracee, CPU_FEATURES.clone(), launch.is_root_user)?;
+        host.check_target(&own_host, &required_features)?;
         let directory = program.options.working_directory.as_ref();
         Ok(Self {
             directory: directory.map(|path| DirectoryTarget::open(&root, path)).transpose()?,
@@ -241,6 +243,8 @@ impl Restorer {
 
     fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
         let start = Instant::now();
+        // The program may have loaded code since the header.
+        check_cpu_features(&state.features.cpu_features)?;
         self.files.apply_attributes()?;
         state.system_v.restore(&mut self.skeleton, self.program.get_launch()?.root.pid)?;
         self.descriptors.socket_files.add_identities(&mut self.identities)?;

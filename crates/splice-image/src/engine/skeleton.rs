@@ -371,7 +371,11 @@ fn push_clone(batch: &mut Batch, flags: i32, exit_signal: i32, id: Option<i32>) 
 
 /// Leaves the process stopped at the exit of its `execve`.
 fn wait_for_exec(tracer: &mut Tracer, host_pid: i32) -> Result<()> {
-    let stop = tracer.wait_for_stop(host_pid)?;
+    let mut stop = tracer.wait_for_stop(host_pid)?;
+    while matches!(stop, Stop::Event { event: libc::PTRACE_EVENT_SECCOMP, .. }) {
+        super::sys::ptrace::deliver_signal(host_pid, 0)?;
+        stop = tracer.wait_for_stop(host_pid)?;
+    }
     ensure!(
         matches!(stop, Stop::Event { event: libc::PTRACE_EVENT_EXEC, .. }),
         "the skeleton's execve failed: {stop:?}"
