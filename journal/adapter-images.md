@@ -38,6 +38,9 @@ says that the build is the holder's, which only control knows.
 
 The source still begins with an offer, because a target may lack image support. That costs one round trip before the copy.
 
+Such a target at first started the program on its disk, if the holder had the option. No agent had checked that program's digest, so an evacuation
+deployed an overwritten file. Now the target refuses, and control repeats the attempt as a declared transfer, whose agent checks the digest.
+
 ## The new program consents
 
 The first design let the running program's option decide, so that control could refuse a rollout at the request. But then adding the option,

@@ -194,6 +194,35 @@ def test_only_the_option_moves_a_program_without_namespaces(cluster: Cluster) ->
         assert count_messages(client) == [2, 1]
 
 
+def test_policy_deploys_no_replaced_program_on_a_host_without_namespaces(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = f"import {json.dumps(str(SDK_DIRECTORY / 'typescript/test/undeclared-service.js'))};"
+    (program := tmp_path / "program.mjs").write_text(source)
+    command = wrap_in_sidecar(["node", str(program), '{"allowsRollouts": true}'])
+    options = "--control-nodes=1", "--gateways=1", "--hosts=2"
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        port = cluster.create_service("chat", "ws", command=command)["ws"]
+        host = cluster.get_holder("chat")["host"]
+        target = next(agent for agent in cluster.agents if agent.name != host)
+        monkeypatch.setenv("SPLICE_NAMESPACES", "off")
+        target.kill()
+        cluster.restart_node(target)
+        wait_until(target.is_ready, "the restarted agent")
+        with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as client:
+            assert count_messages(client) == [1, 1]
+            program.write_text(source + "// Another program.")
+            cluster.run_command("reshuffle", "policy", "--interval=0.5")
+            wait_until(
+                lambda: "completed" in cluster.run_command("moves", "list").stdout, "a move", 90
+            )
+            assert count_messages(client) == [2, 2]
+            program.write_text(source)
+            cluster.run_command("host", "evacuate", host)
+            assert cluster.get_holder("chat")["host"] == target.name
+            assert count_messages(client) == [3, 1]
+
+
 def test_refused_image_falls_back_to_declared_state_only_if_forced(
     cluster: Cluster, tmp_path: Path
 ) -> None:

@@ -141,6 +141,9 @@ pub enum InstanceReport {
     RunsAdapter { adapter: crate::AdapterProgram },
 }
 
+/// Part of the refusal of a target that was launched for an adapter's image, and can restore none.
+pub const MISSING_IMAGE_SUPPORT: &str = "the target's host has no image support";
+
 /// What an aborted attempt has cost, and what it says about further ones.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

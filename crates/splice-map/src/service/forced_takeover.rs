@@ -5,7 +5,7 @@
 //! fenced as in any takeover, and the target becomes the holder once that fence is confirmed.
 
 use serde::{Deserialize, Serialize};
-use splice_api::{AbortDetails, Directive, MoveOutcome, MovePhase};
+use splice_api::{AbortDetails, Directive, MISSING_IMAGE_SUPPORT, MoveOutcome, MovePhase};
 use splice_proto::{
     id::{Epoch, Generation, InstanceId},
     route::Placement,
@@ -66,13 +66,16 @@ impl ServiceRecord {
                 TargetRefusal { cause: cause.clone(), revision_index: build.revision_index };
             self.get_instance_mut(source_id)?.target_refusal = Some(refusal);
         }
+        // The next target starts a program, so its agent checks that this is the running one.
+        let lacks_image_support =
+            details.is_target_refusal && cause.contains(MISSING_IMAGE_SUPPORT);
         let has_fallback = is_same_build && self.allows_rollouts();
         let record = self.find_move_by_epoch(epoch)?;
         record.status.reset_connection_count += details.reset_connection_count;
         // Declared state loses less than a takeover, or than the holder's exit.
         if details.permits_takeover
             && has_fallback
-            && (record.request.force || record.departure.is_some())
+            && (lacks_image_support || record.request.force || record.departure.is_some())
             && !std::mem::replace(&mut record.uses_declared_state, true)
         {
             failure.is_retryable = true;

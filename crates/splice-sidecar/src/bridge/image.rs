@@ -12,6 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use splice_api::MISSING_IMAGE_SUPPORT;
 use splice_sdk::{Activation, Context, MoveRefusal, Result};
 
 use super::{
@@ -110,7 +111,9 @@ impl Bridge {
             None if format_version != FORMAT_VERSION => {
                 Some(format!("the image has format {format_version}, expected {FORMAT_VERSION}"))
             }
-            None => self.get_image_refusal().map(|cause| format!("on the target, {cause}")),
+            None => {
+                self.get_image_refusal().map(|cause| format!("{MISSING_IMAGE_SUPPORT}: {cause}"))
+            }
         };
         let Some(refusal) = self.hello.describe_refusal(cause.as_deref()).or_else(|| {
             let cause = cause.as_deref().unwrap_or_default();

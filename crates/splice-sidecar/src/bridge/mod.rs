@@ -93,26 +93,19 @@ impl Bridge {
         let launch = LaunchDetails::read();
         let mut images = ImageMoves::new(arguments.clone(), exposed_addresses)?;
         images.is_standby = launch.is_move_target.is_none();
-        let start_program = |namespaces| {
-            let (StartedChild { channel, process, isolation }, hello) =
-                start_child(&arguments, namespaces)?;
-            anyhow::Ok((channel, Some(process), isolation, hello))
-        };
         let namespaces = NamespaceSource::open();
         let (mut channel, process, isolation, hello) = match launch.adapter {
-            None => start_program(namespaces)?,
-            Some(adapter) => match namespaces.and_then(create_isolation) {
-                Err(error) if adapter.allows_rollouts => start_program(Err(error))?,
-                isolation => {
-                    images.target_refusal = isolation.as_ref().err().map(|it| format!("{it:#}"));
-                    (
-                        Channel::default(),
-                        None,
-                        isolation.ok(),
-                        serde_json::from_str(&adapter.hello)?,
-                    )
-                }
-            },
+            None => {
+                let (StartedChild { channel, process, isolation }, hello) =
+                    start_child(&arguments, namespaces)?;
+                (channel, Some(process), isolation, hello)
+            }
+            // The agent has not checked the program on this host's disk, so that must not start.
+            Some(adapter) => {
+                let isolation = namespaces.and_then(create_isolation);
+                images.target_refusal = isolation.as_ref().err().map(|it| format!("{it:#}"));
+                (Channel::default(), None, isolation.ok(), serde_json::from_str(&adapter.hello)?)
+            }
         };
         let mut options = build_options(&hello);
         if hello.is_adapter() && isolation.is_some() {
