@@ -487,3 +487,24 @@ def test_rollout_waits_for_a_task_that_works_off_a_long_queue() -> None:
         client = tester.connect_websocket()
         tester.send_message(client, " ".join(lines))
         assert client.take_messages() == lines
+
+
+def test_first_revision_that_restarts_ahead_sees_the_state_of_a_connection() -> None:
+    rooms: list[str | None] = []
+
+    async def join_room(websocket: WebSocket) -> None:
+        await websocket.accept()
+        if not asgi.is_recovered(websocket):
+            websocket.state.room = "red"
+        rooms.append(getattr(websocket.state, "room", None))
+        await websocket.receive()
+
+    def create_service(context: Context) -> Awaitable[Service]:
+        app = Starlette(routes=[WebSocketRoute("/", join_room)])
+        return asgi.create_service(context, app, allows_rollouts=True, restarts_ahead=bool(rooms))
+
+    with ServiceTester(create_service, compares_output=False) as tester:
+        tester.connect_websocket()
+        tester.move_service()
+    assert len(rooms) > 1
+    assert set(rooms) == {"red"}

@@ -46,6 +46,7 @@
 - [An ASGI loop under `asyncio.shield`, or of back-to-back thread calls, refused every move](asgi-periodic-work-refuses-moves.md)
 - [An ASGI move lost the job of a worker that sent nothing itself](asgi-queue-worker-loses-jobs.md)
 - [An ASGI move replaced a random key, but not the copy that the startup had stored in a library](asgi-random-value-stored-in-library.md)
+- [The first ASGI revision with `restarts_ahead` restarted endpoints without their state](asgi-restart-ahead-lacks-state.md)
 - [An ASGI restart that waited for a lifespan task stalled a move for 10 s, and then closed its client](asgi-restart-waits-for-lifespan-task.md)
 - [An ASGI rollout dropped the end of a long queue](asgi-rollout-drops-queue-backlog.md)
 - [An ASGI rollout replaced the new revision's lazily loaded file by the old one's](asgi-rollout-keeps-old-configuration.md)

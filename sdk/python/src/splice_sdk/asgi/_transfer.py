@@ -49,7 +49,9 @@ class Transfer:
             return self._owner.run_function(self.hooks.snapshot_part, key ^ APPLICATION_PART_BIT)
         if not (websocket := self._websockets.get(key)) or not websocket.is_accepted:
             return None
-        early_state = websocket.get_own_state() if self._restarts_ahead else {}
+        own_state = websocket.get_own_state()
+        # None keeps a target from restarting the endpoint ahead without its state.
+        early_state = own_state if self._restarts_ahead or not own_state else None
         return pickle.dumps((websocket.request, websocket.is_reader, early_state))
 
     def restore_part(self, key: int, part: bytes | None) -> Completion:
@@ -64,7 +66,7 @@ class Transfer:
             self._websockets[key] = WebSocket(self.host, key, request, is_recovered=True)
         websocket = self._websockets[key]
         websocket.is_reader |= is_reader
-        if self._restarts_ahead and is_reader and not websocket.task:
+        if self._restarts_ahead and is_reader and early_state is not None and not websocket.task:
             websocket.set_own_state(early_state)
             websocket.start_endpoint()
         return None
