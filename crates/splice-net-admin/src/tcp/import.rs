@@ -49,22 +49,26 @@ pub fn import_socket(
     (&socket).write_all(&state.input)?;
     restore_sent_output(&socket, state, placeholder)?;
     let is_fin_acknowledged = state.own_fin == Some(FinProgress::Acknowledged);
-    // Repair mode creates only established connections, so the client's FIN is replayed too.
     let segment = Segment {
         flow: state.flow,
         sequence: state.input_end,
         acknowledgement: state.output_start.wrapping_add(is_fin_acknowledged.into()),
-        is_fin: state.has_received_fin,
+        is_fin: false,
         window: (state.window.snd_wnd >> state.options.window_scales.map_or(0, |it| it.0 & 15))
             as u16,
         echoed_timestamp: (state.options.get_next_timestamp())
             .map(|timestamp| timestamp.wrapping_sub(state.rtt_us.div_ceil(1000))),
     };
     tap.write_all(&segment.encode_frame()?)?;
+    // Repair mode creates only established connections, so the client's FIN is replayed too.
+    // It needs a segment of its own: conntrack marks a flow's first segment invalid if it has a FIN.
+    if state.has_received_fin {
+        tap.write_all(&Segment { is_fin: true, ..segment }.encode_frame()?)?;
+    }
     Ok(socket)
 }
 
-/// Waits until the kernel has applied the segment of [`import_socket`].
+/// Waits until the kernel has applied the segments of [`import_socket`].
 pub fn wait_for_import(socket: &Socket, record: &SocketRecord) -> Result<()> {
     let Some(state) = record.get_connection() else { return Ok(()) };
     let own_fin = state.own_fin.filter(|it| *it != FinProgress::Unsent);
