@@ -57,7 +57,9 @@ pub async fn evacuate_zone(session: &Session, arguments: EvacuationArguments) ->
     let plans = request_evacuations(session, &hosts, &request).await?;
     if options.dry_run {
         let evacuation = Evacuation { plans, gateways, ..Evacuation::default() };
-        return session.output.print(&evacuation, format_plans);
+        let gateways = &evacuation.gateways;
+        session.output.print(&evacuation, |it| format_plans(it, close_over))?;
+        return pass_connections(session, gateways, close_over, true).await;
     }
     let request = EvacuateRequest { dry_run: false, ..request };
     let operations = tokio::select! {
@@ -80,7 +82,9 @@ pub async fn evacuate_zone(session: &Session, arguments: EvacuationArguments) ->
     // The handler of SIGINT stays installed, so the signal no longer ends the process by itself.
     let gateways = tokio::select! {
         gateways = empty_gateways(session, gateways, close_over) => gateways?,
-        Ok(()) = tokio::signal::ctrl_c() => bail!("interrupted: the gateways continue to drain"),
+        Ok(()) = tokio::signal::ctrl_c() => {
+            bail!("interrupted: only the evacuations and drains of gateways that have begun continue");
+        }
     };
     let (host_count, gateway_count) = (hosts.len(), gateways.len());
     let text =
@@ -179,29 +183,46 @@ async fn empty_gateways(
     gateways: Vec<Gateway>,
     close_over: Option<Duration>,
 ) -> Result<Vec<Gateway>> {
-    let has_peer_port =
-        |it: &&Gateway| it.load.as_ref().is_some_and(|load| load.peer_address.is_some());
-    let movable =
-        gateways.iter().filter(has_peer_port).filter(|it| it.is_live && close_over.is_none());
-    let names = Vec::from_iter(movable.map(|gateway| gateway.name.clone()));
-    let excluded_gateways = gateways.iter().map(|gateway| gateway.name.clone()).collect();
-    let request = GatewayEvacuationRequest { excluded_gateways, ..Default::default() };
-    evacuate_gateways(session, &names, &request)
-        .await
-        .context("--close-over would close the connections instead")?;
+    pass_connections(session, &gateways, close_over, false).await?;
     run_drains(session, &gateways, close_over, true).await
 }
 
-fn format_plans(Evacuation { plans, gateways, .. }: &Evacuation) -> String {
+fn should_evacuate(gateway: &Gateway, close_over: Option<Duration>) -> bool {
+    let has_peer_port = gateway.load.as_ref().is_some_and(|load| load.peer_address.is_some());
+    has_peer_port && gateway.is_live && close_over.is_none()
+}
+
+/// Evacuates those of `gateways` that are set up for it to gateways that are not among them.
+async fn pass_connections(
+    session: &Session,
+    gateways: &[Gateway],
+    close_over: Option<Duration>,
+    dry_run: bool,
+) -> Result<()> {
+    let sources = gateways.iter().filter(|gateway| should_evacuate(gateway, close_over));
+    let names = Vec::from_iter(sources.map(|gateway| gateway.name.clone()));
+    let excluded_gateways = gateways.iter().map(|gateway| gateway.name.clone()).collect();
+    let request = GatewayEvacuationRequest { to: None, excluded_gateways, dry_run };
+    let result = evacuate_gateways(session, &names, &request).await;
+    result.map(drop).context("cannot pass the connections on (--close-over would close them)")
+}
+
+fn format_plans(
+    Evacuation { plans, gateways, .. }: &Evacuation,
+    close_over: Option<Duration>,
+) -> String {
     let mut plans = plans.values().cloned();
     let merged = plans.next().map(|mut merged| {
         merged.moves.extend(plans.flat_map(|plan| plan.moves));
-        format_dry_run(&merged) + "\n"
+        format_dry_run(&merged)
     });
-    let (gateway_count, count) =
-        (gateways.len(), gateways.iter().map(count_connections).sum::<u64>());
-    format!(
-        "{}dry run: {gateway_count} gateways would drain {count} connections",
-        merged.unwrap_or_default()
-    )
+    let (evacuated, drained): (Vec<_>, _) =
+        gateways.iter().partition(|gateway| should_evacuate(gateway, close_over));
+    let groups = [(evacuated, "pass on"), (drained, "drain")];
+    let lines =
+        groups.iter().filter(|(gateways, _)| !gateways.is_empty()).map(|(gateways, verb)| {
+            let count: u64 = gateways.iter().copied().map(count_connections).sum();
+            format!("dry run: {} gateways would {verb} {count} connections", gateways.len())
+        });
+    Vec::from_iter(merged.into_iter().chain(lines)).join("\n")
 }
