@@ -1,12 +1,13 @@
 //! Relays an operator's calls about an evacuation to the gateway, which runs it.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use splice_api::{
     ApiError, ErrorCode, EvacuationCall, Gateway, GatewayEvacuation, GatewayEvacuationRequest,
+    GatewayEvacuationState as State,
 };
 use splice_peer::{PeerConnection, Protocol};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     body::{Json, NoBody},
@@ -16,6 +17,9 @@ use crate::leader_request::LeaderRequest;
 
 /// The gateway first asks its instances, its helper and the target.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
+/// A gateway that has just passed an address on lists it until its next heartbeat, or until it is silent.
+const STALE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) async fn start_evacuation(
     call: Call,
@@ -31,13 +35,60 @@ pub(super) async fn start_evacuation(
         Ok(target) => target,
         Err(error) => {
             let status = send_call(&call, source, EvacuationCall::GetStatus).await.ok();
-            let is_running =
-                |it: &GatewayEvacuation| it.state == splice_api::GatewayEvacuationState::Running;
+            let is_running = |it: &GatewayEvacuation| it.state == State::Running;
             return status.filter(is_running).map(|it| Json::new(&it)).ok_or(error);
         }
     };
-    let start = EvacuationCall::Start { target, target_address, dry_run: request.dry_run };
-    Ok(Json::new(&send_call(&call, source, start).await?))
+    let create_call =
+        |dry_run| EvacuationCall::Start { target: target.clone(), target_address, dry_run };
+    let pair = [source.name.as_str(), &target];
+    if !describe_other_owners(&gateways, pair, get_public_ips(source)).is_empty() {
+        // Only the source knows which of its addresses would move.
+        let mut plan = send_call(&call, source, create_call(true)).await?;
+        if plan.state != State::Running {
+            let blockers = confirm_other_owners(&call, pair, &plan.public_ips).await?;
+            if !blockers.is_empty() {
+                plan.state = State::Refused;
+                plan.blockers.extend(blockers);
+                return Ok(Json::new(&plan));
+            }
+        }
+    }
+    Ok(Json::new(&send_call(&call, source, create_call(request.dry_run)).await?))
+}
+
+/// Returns those results of [`describe_other_owners`] that no stale heartbeat explains.
+async fn confirm_other_owners(
+    call: &Call,
+    pair: [&str; 2],
+    ips: &[IpAddr],
+) -> Result<Vec<String>, ApiError> {
+    let deadline = Instant::now() + STALE_ADDRESS_TIMEOUT;
+    loop {
+        let gateways: Vec<_> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+        let blockers = describe_other_owners(&gateways, pair, ips);
+        if blockers.is_empty() || Instant::now() >= deadline {
+            return Ok(blockers);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Names each live gateway outside `pair` that has one of `ips`. The hook would reset its clients.
+fn describe_other_owners(gateways: &[Gateway], pair: [&str; 2], ips: &[IpAddr]) -> Vec<String> {
+    let others = gateways.iter().filter(|it| it.is_live && !pair.contains(&it.name.as_str()));
+    let describe_owner = |gateway: &Gateway| {
+        let (name, ip) =
+            (&gateway.name, get_public_ips(gateway).iter().find(|ip| ips.contains(ip))?);
+        Some(format!(
+            "gateway {name} has {ip} too: use --to {name}, or remove the address from one"
+        ))
+    };
+    others.filter_map(describe_owner).collect()
+}
+
+fn get_public_ips(gateway: &Gateway) -> &[IpAddr] {
+    gateway.load.as_ref().map_or(&[], |load| &load.profile.public_ips)
 }
 
 pub(super) async fn get_evacuation(call: Call, _: NoBody) -> JsonResult<GatewayEvacuation> {

@@ -19,6 +19,8 @@ pub(super) struct Hello {
     /// That of the first [`Welcome`]. Without it, the target only answers whether it would accept.
     pub(super) target_boot_id: Option<u64>,
     pub(super) public_ips: Vec<IpAddr>,
+    /// False after a reboot or the hook's `remove`. The source can then only continue a session.
+    pub(super) has_public_ips: bool,
     pub(super) map_version: MapVersion,
     pub(super) connection_count: usize,
     pub(super) buffer_bytes: usize,

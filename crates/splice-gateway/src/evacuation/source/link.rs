@@ -226,17 +226,19 @@ impl Link {
 async fn dial_target(
     plan: &Plan,
     evacuation_id: Option<u64>,
-    Resources { data_path, .. }: &Resources,
+    Resources { data_path, options, .. }: &Resources,
 ) -> Result<(PeerConnection, Greeting)> {
     let Plan { target, target_address, .. } = plan;
     let (credentials, budget) = (&data_path.credentials, &data_path.settings.tunnel.budget);
     let mut connection =
         PeerConnection::dial_gateway(credentials, target, *target_address, Protocol::Evacuation)
             .await?;
+    let own_ips = options.list_own_ips()?;
     let hello = Hello {
         evacuation_id: evacuation_id.unwrap_or_default(),
         target_boot_id: evacuation_id.map(|_| plan.target_boot_id),
         public_ips: plan.public_ips.clone(),
+        has_public_ips: plan.public_ips.iter().all(|ip| own_ips.contains(ip)),
         map_version: data_path.applied_versions.get_lowest(),
         connection_count: data_path.admission.count_clients(),
         buffer_bytes: budget.used(),

@@ -110,7 +110,7 @@ async fn apply_events(mut events: mpsc::UnboundedReceiver<Event>, resources: &Re
                 };
                 let is_close = matches!(request, Some(Request::Close));
                 if let Some(request) = request
-                    && let Some(answer) = session.answer_request(request, resources).await
+                    && let Some(answer) = session.answer_request(request, &outbox, resources).await
                 {
                     let _ = outbox.send(answer);
                 }
@@ -161,6 +161,8 @@ async fn check_evacuation(
     resources: &Resources,
 ) -> Result<ActivityGuard> {
     let Resources { data_path, options, .. } = resources;
+    // The session has expired, so the addresses may have moved on to a third gateway.
+    ensure!(hello.has_public_ips, "{source} no longer has {:?}", hello.public_ips);
     let guard = data_path.activity.start_transfer(format!("taking the connections of {source}"))?;
     let deadline = Instant::now() + MAP_TIMEOUT;
     while data_path.applied_versions.get_lowest() < hello.map_version {

@@ -1,6 +1,6 @@
 //! One evacuation at its target: the staged batch, and the addresses that are on their way.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{cell::Cell, net::IpAddr, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use socket2::SockRef;
@@ -12,7 +12,9 @@ use splice_net_admin::{
     Flow, Steering,
     tcp::{SocketRecord, finish_import},
 };
+use tokio::task::spawn_local;
 
+use super::Outbox;
 use crate::evacuation::{
     Resources,
     activity::ActivityGuard,
@@ -27,9 +29,18 @@ pub(super) struct Session {
     pub(super) ips: Vec<IpAddr>,
     pub(super) steering: Arc<Steering>,
     target: Target<StagedBatch>,
-    has_addresses: bool,
+    hook_state: Rc<Cell<HookState>>,
     connection_count: usize,
     _guard: ActivityGuard,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum HookState {
+    /// It has not run, or has failed.
+    #[default]
+    Idle,
+    Running,
+    Succeeded,
 }
 
 /// Its flows are fenced, and its sockets are in repair mode.
@@ -56,7 +67,7 @@ impl Session {
             ips,
             steering,
             target,
-            has_addresses: false,
+            hook_state: Rc::default(),
             connection_count: 0,
             _guard: guard,
         })
@@ -73,7 +84,8 @@ impl Session {
     pub(super) async fn close(mut self, resources: &Resources) {
         let staged = self.target.take_staged();
         self.discard_batch(staged, resources).await;
-        let Self { source, connection_count, has_addresses, .. } = &self;
+        let Self { source, connection_count, hook_state, .. } = &self;
+        let has_addresses = hook_state.get() == HookState::Succeeded;
         tracing::info!(source, connection_count, has_addresses, "the evacuation has ended");
         if let Err(error) = resources.helper.close_steering(&self.ips).await {
             tracing::warn!(
@@ -86,6 +98,7 @@ impl Session {
     pub(super) async fn answer_request(
         &mut self,
         request: Request,
+        outbox: &Outbox,
         resources: &Resources,
     ) -> Option<TargetMessage> {
         Some(match request {
@@ -110,20 +123,34 @@ impl Session {
                 }
                 TargetAction::Send(reply) => TargetMessage::Reply(reply, String::new()),
             },
-            Request::AddAddresses => {
-                let result = match self.has_addresses {
-                    true => Ok(()),
-                    false => resources.helper.run_hook(HookAction::Add, &self.ips).await,
-                };
-                self.has_addresses = result.is_ok();
-                TargetMessage::AddressesAdded(result.map_err(|error| format!("{error:#}")))
-            }
+            Request::AddAddresses => match self.hook_state.get() {
+                HookState::Idle => {
+                    self.spawn_hook(outbox.clone(), resources);
+                    return None;
+                }
+                HookState::Running => return None,
+                HookState::Succeeded => TargetMessage::AddressesAdded(Ok(())),
+            },
             Request::CountReassignments => {
                 let survey = run_survey(&resources.data_path).await;
                 TargetMessage::PendingReassignments(survey.core.pending_reassignment_count)
             }
             Request::Close => return None,
         })
+    }
+
+    /// The hook may take a minute, and the session must accept the source's next connection meanwhile.
+    fn spawn_hook(&self, outbox: Outbox, resources: &Resources) {
+        let (helper, ips, state) =
+            (resources.helper.clone(), self.ips.clone(), self.hook_state.clone());
+        state.set(HookState::Running);
+        spawn_local(async move {
+            let result = helper.run_hook(HookAction::Add, &ips).await;
+            state.set(if result.is_ok() { HookState::Succeeded } else { HookState::Idle });
+            let result = result.map_err(|error| format!("{error:#}"));
+            // The source repeats its request if this connection has ended.
+            let _ = outbox.send(TargetMessage::AddressesAdded(result));
+        });
     }
 
     async fn stage_batch(
