@@ -4,8 +4,10 @@
 - [An aborted move left an asynchronous `handle_freeze` half done](abort-abandons-freeze-hook.md)
 - [A gateway that failed at its start sometimes ended with SIGABRT instead of status 1](abort-at-exit.md)
 - [A TypeScript `handleFreeze` that never settled blocked all later moves and replicas](aborted-freeze-hook-leaks-hold.md)
+- [An evacuation's last phase could reset the connections that it had moved](address-hook-outlives-its-evacuation.md)
 - [An agent without its data overlooked a live holder](agent-overlooks-holder.md)
 - [An upgrade of the agents made unchanged programs count as replaced](agent-upgrade-changes-digest.md)
+- [One half-closed client blocked an evacuation to a target with a stateful firewall](conntrack-drops-replayed-fin.md)
 - [The kept files of a service mixed two databases](previous-directory-mixes-files.md)
 - [`apply` failed on an editor's lock file](apply-dangling-link.md)
 - [`apply` failed on the metadata files of macOS](apply-macos-metadata.md)
