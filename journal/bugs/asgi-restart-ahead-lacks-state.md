@@ -6,7 +6,8 @@
 
 **Cause:** Only a source with the option copies `websocket.state` ahead of the pause, but the target's option alone decided to restart ahead.
 
-**Fix:** A source without the option marks a connection whose state it has left out, and the target restarts that one in the pause.
+**Fix:** A source without the option marks each connection, and the target restarts those in the pause.
+Marking only those with a state made the part change without `mark_dirty`, which the test kit rejects.
 Always copying the state would pickle a shared object once for each connection. A source of release 0.4.0 sends no mark, so the changelog
 sets the option on the old library first.
 

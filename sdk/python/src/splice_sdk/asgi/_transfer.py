@@ -49,9 +49,8 @@ class Transfer:
             return self._owner.run_function(self.hooks.snapshot_part, key ^ APPLICATION_PART_BIT)
         if not (websocket := self._websockets.get(key)) or not websocket.is_accepted:
             return None
-        own_state = websocket.get_own_state()
         # None keeps a target from restarting the endpoint ahead without its state.
-        early_state = own_state if self._restarts_ahead or not own_state else None
+        early_state = websocket.get_own_state() if self._restarts_ahead else None
         return pickle.dumps((websocket.request, websocket.is_reader, early_state))
 
     def restore_part(self, key: int, part: bytes | None) -> Completion:
