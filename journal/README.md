@@ -121,6 +121,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Probes between a holder and its replica](replica-liveness.md)
 - [Replicas on a congested network](replica-congestion.md)
 - [A move never costs a replica](move-protection.md)
+- [A gateway without control asks its peers](peer-routes.md)
 - [A replica must show that a gateway reaches it](replica-probes.md)
 - [A replica changes its address](replica-readdress.md)
 - [Recovering without an operator](unattended-recovery.md)

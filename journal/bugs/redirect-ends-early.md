@@ -19,10 +19,10 @@ confirmation of the route now says whether every gateway has it, or only the liv
 **Cost.** After a gateway's death, a source's process and address can outlast its move by 60 s, and a host's shutdown can take the whole
 termination timeout.
 
-**Not fixed.** The redirect cannot outlast a process that must exit. It also yields its address to a waiting launch, because a dead gateway, which
+**Not fixed here.** The redirect cannot outlast a process that must exit. It also yields its address to a waiting launch, because a dead gateway, which
 looks the same, would otherwise hold up a takeover for a minute. Waiting for the gateway was tried: it kept standbys and targets from starting, and lost state.
-Only the source or control can tell the gateway the new address, and it reaches neither, so the choice is between that gateway's clients and the whole service
-(`tests/known_bugs/scripts/redirect_yields_to_waiting_move.py`).
+Only the source or control could tell the gateway the new address, so the choice was between that gateway's clients and the whole service
+([its peers](../peer-routes.md) now cover that).
 
 **Tests.** `test_source_redirects_after_its_retire_timeout_or_sigterm`, `released_source_redirects_a_gateway_with_clients_until_its_tunnel_timeout`,
 `redirect_that_a_gateway_has_read_does_not_end_a_later_one` and `extended_redirect_keeps_one_of_the_last_addresses_until_a_launch_waits`.

@@ -80,6 +80,22 @@ def test_source_redirects_after_its_retire_timeout_or_sigterm(
         wait_for_exit(source["pid"])
 
 
+def test_gateway_learns_the_holder_from_a_peer_after_the_source_has_exited(tmp_path: Path) -> None:
+    with run_lab(tmp_path, "--control-nodes=1", "--pool-size=2") as lab:
+        service = LedgerService(lab, "ledger")
+        source = service.read_route()["holder"]
+        with connect_client(service) as check_reply:
+            lab.add_partition("--from=gateway-1", "--to=control")
+            source_ip = source["private_address"].rpartition(":")[0]
+            drop_host_input(lab, "gateway-1", f"ip saddr {source_ip}")
+            service.run_move()
+            # With so few addresses, a waiting move ends the source's redirect.
+            service.run_move("--no-wait")
+            wait_for_exit(source["pid"])
+            drop_host_input(lab, "gateway-1", None)
+            check_reply()
+
+
 def test_match_stays_finished_after_the_loss_of_its_host(tmp_path: Path) -> None:
     with run_lab(tmp_path, *OPTIONS) as lab:
         match = Match(lab)

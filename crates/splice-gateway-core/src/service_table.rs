@@ -1,5 +1,7 @@
 //! The gateway's copy of the route map. A delta costs time in proportion to its own size.
 
+mod peer_routes;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -15,6 +17,7 @@ use splice_api::{
 };
 use splice_proto::id::{Generation, Incarnation, InstanceId, MapVersion, ServiceId};
 
+pub use self::peer_routes::{HolderAnswer, HolderQuery};
 use crate::{
     bans::{BanSet, Bans},
     directory::{Directory, Entries},
@@ -327,15 +330,15 @@ mod tests {
     use super::*;
     use crate::test_support::{create_route, get_start_time};
 
-    #[test]
-    fn answer_of_a_suspect_is_reported_until_control_accepts_a_heartbeat() {
+    /// Returns a table with one suspected service.
+    pub(super) fn create_table(route: splice_proto::route::Route) -> ServiceTable {
         let mut table = ServiceTable::new(Arc::new(Directory::new(Vec::new())), Balancer::new(1));
         let entry = GatewayService {
             dropped_replica_epoch: None,
             queried_replica: None,
             name: String::new(),
             listen: Vec::new(),
-            route: create_route(1, 1, 1),
+            route,
             refusals: None,
             pending_listen: Vec::new(),
             preferred_gateways: Vec::new(),
@@ -345,6 +348,12 @@ mod tests {
         };
         let delta = GatewayView { services: vec![entry], ..GatewayView::default() };
         table.apply_delta(delta, MapVersion(1), Incarnation(1));
+        table
+    }
+
+    #[test]
+    fn answer_of_a_suspect_is_reported_until_control_accepts_a_heartbeat() {
+        let mut table = create_table(create_route(1, 1, 1));
         let (start_time, second) = (get_start_time(), Duration::from_secs(1));
         table.confirm_heartbeat(start_time);
         *table.services[&ServiceId(1)].0.last_holder_answer.lock() = Some(start_time + second);

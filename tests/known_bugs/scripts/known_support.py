@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import multiprocessing
 import socket
-import subprocess
 import sys
 import time
 from dataclasses import dataclass
@@ -60,22 +59,6 @@ def create_ledger(cluster, *options, command=LEDGER_COMMAND):
     listen = f"--listen=tcp://0.0.0.0:{BASE_PORT}"
     cluster.run_command("service", "create", "ledger", listen, *options, "--", *command)
     return cluster.run_json("service", "get", "ledger")
-
-
-@contextlib.contextmanager
-def block_peer(cluster, name, peer_name):
-    """Drop the packets between two lab nodes, independently of `lab partition` and `lab heal`."""
-    nft = ["ip", "netns", "exec", cluster.get_node(name).namespace, "nft"]
-    ip = cluster.get_node(peer_name).ip
-    rules = f"""table ip blocked {{
-        chain input {{ type filter hook input priority 0; ip saddr {ip} drop; }}
-        chain output {{ type filter hook output priority 0; ip daddr {ip} drop; }}
-    }}"""
-    subprocess.run([*nft, "-f", "-"], input=rules, text=True, check=True)
-    try:
-        yield
-    finally:
-        subprocess.run([*nft, "delete", "table", "ip", "blocked"], check=True)
 
 
 def connect_client(cluster, timeout_s):

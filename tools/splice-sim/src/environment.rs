@@ -56,6 +56,12 @@ pub struct Options {
     /// Also pass tunnels and their TCP clients from one gateway to another.
     #[arg(long = "evacuations")]
     pub has_evacuations: bool,
+    /// Also cut gateways off from control, and let them ask their peers for newer holders.
+    #[arg(long = "peer-routes")]
+    pub has_peer_routes: bool,
+    /// With `--replicas`: also evacuate the host of a lost holder's replica by force.
+    #[arg(long = "replica-releases", requires = "has_replicas")]
+    pub has_replica_releases: bool,
     /// Also run players on plain UDP, beside forged sources, and pass one port between the services.
     #[arg(long = "udp", conflicts_with_all = ["has_route_changes", "has_evacuations"])]
     pub has_udp: bool,

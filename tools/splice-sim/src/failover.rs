@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use splice_api::{MoveMode, MoveRequest, ReplicaState, Service, WatchEvent};
+use splice_api::{EvacuateRequest, MoveMode, MoveRequest, ReplicaState, Service, WatchEvent};
 use splice_map::Command;
 use splice_proto::id::{InstanceId, ServiceId};
 
@@ -174,6 +174,17 @@ impl World {
                 let request = MoveRequest { service, mode, max_attempts, ..MoveRequest::default() };
                 let _ = environment.commit_command(Command::RequestMove(request));
             }
+        }
+        // An evacuation releases a replica, which must stay until its holder has answered.
+        let evacuated_host = (services.iter())
+            .find(|it| it.holder.as_ref().is_some_and(|holder| holder.host == host))
+            .filter(|_| environment.options.has_replica_releases)
+            .map(|service| service.replicas[0].host.clone());
+        if let Some(host) = evacuated_host {
+            let request = EvacuateRequest { force: true, ..EvacuateRequest::default() };
+            let _ = environment.commit_command(Command::Evacuate { host: host.clone(), request });
+            let _ =
+                environment.commit_command(Command::CordonHost { name: host, is_cordoned: false });
         }
         let deadline_ms = available_ms + timeout_ms;
         self.run_until(deadline_ms.min(until_ms));
@@ -374,4 +385,14 @@ impl World {
 fn failover_at_the_longest_timeout_is_on_time() {
     let options = crate::environment::Options { has_replicas: true, ..Default::default() };
     crate::world::run_simulation(940_002_969, options);
+}
+
+#[test]
+fn evacuation_keeps_the_replica_of_a_lost_holder() {
+    let options = crate::environment::Options {
+        has_replicas: true,
+        has_replica_releases: true,
+        ..Default::default()
+    };
+    crate::run_seeds(0..30, options).expect("seed failed");
 }

@@ -175,6 +175,9 @@ impl World {
         if self.environment.options.has_evacuations {
             self.advance_evacuation();
         }
+        if self.environment.options.has_peer_routes {
+            self.exchange_peer_routes();
+        }
         let Self { environment, gateways, agents, instances, .. } = self;
         for instance in instances.values_mut() {
             if is_scheduled(&instance.health, environment) {

@@ -166,6 +166,7 @@ pub(crate) async fn run_control_thread(
             () = session.report_load() => None,
             () = session.check_map_periodically() => None,
             () = session.relay_refusals() => None,
+            () = session.exchange_routes() => None,
         };
         if let Some(successor) = &mut successor {
             monitoring_task.inspect(|task| task.abort());

@@ -1,6 +1,7 @@
 //! The gateway's session with the control plane: registration, watch and heartbeats.
 
 mod map_checks;
+mod peer_routes;
 mod upgrade;
 
 use std::{

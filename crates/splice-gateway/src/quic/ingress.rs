@@ -213,6 +213,8 @@ impl QuicDriver {
             let Some(envelope) =
                 Envelope::open(&self.settings.forwarding_key, &buffer[..envelope_len])
             else {
+                let _ =
+                    sockets.peer_datagram_sender.try_send((buffer[..envelope_len].into(), sender));
                 return true;
             };
             let Envelope { path, is_returned, packet } = envelope;

@@ -74,6 +74,7 @@ use retry_pacer::RetryPacer;
 use router::Router;
 use send_queue::{SendQueue, convert_transmit};
 use settings::Settings;
+pub(crate) use settings::derive_group_key;
 use slotmap::SlotMap;
 pub(crate) use sockets::Sockets;
 use splice_gateway_core::ClientEvent;

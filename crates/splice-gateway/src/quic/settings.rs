@@ -28,6 +28,12 @@ const RETRY_TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Half of the shortest UDP mapping lifetime that is common in NATs (RFC 9308 section 3.2).
 const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
+/// Returns a key that the gateways of `group` share.
+pub(crate) fn derive_group_key(secret: u128, purpose: &str, group: &str) -> hkdf::Prk {
+    let salt = format!("splice quic {purpose} {group}");
+    hkdf::Salt::new(hkdf::HKDF_SHA256, salt.as_bytes()).extract(&secret.to_be_bytes())
+}
+
 /// One worker's configuration.
 pub(super) struct Settings {
     pub(super) id_codec: IdCodec,
@@ -47,10 +53,7 @@ impl Settings {
         config: &Config,
         tls_configs: &TlsConfigs,
     ) -> Self {
-        let derive_key = |purpose: &str| {
-            let salt = format!("splice quic {purpose} {}", config.group);
-            hkdf::Salt::new(hkdf::HKDF_SHA256, salt.as_bytes()).extract(&secret.to_be_bytes())
-        };
+        let derive_key = |purpose: &str| derive_group_key(secret, purpose, &config.group);
         let derive_hmac_secret = |purpose| {
             let (key, mut bytes) = (derive_key(purpose), [0; 32]);
             let result = key.expand(&[], hmac::HMAC_SHA256).and_then(|it| it.fill(&mut bytes));

@@ -11,17 +11,22 @@ use anyhow::Context as _;
 use parking_lot::RwLock;
 use splice_io::udp::create_udp_socket;
 use splice_proto::{budget::Pool, listen::to_wildcard};
+use tokio::sync::{Mutex, mpsc};
 
 use super::listener::Listener;
 use crate::config::Config;
 
 /// Limit on the bytes of packets that are on their way between workers.
 const TRANSFER_LIMIT: usize = 8 << 20;
+const MAX_PEER_DATAGRAM_COUNT: usize = 256;
 
 pub(crate) struct Sockets {
     pub(super) listeners: RwLock<HashMap<SocketAddr, Weak<Listener>>>,
     /// Exchanges packets with other gateways. Worker 0 reads it.
     pub(crate) forwarding_socket: UdpSocket,
+    /// The datagrams of `forwarding_socket` that hold no packet, for the control thread.
+    pub(crate) peer_datagrams: Mutex<mpsc::Receiver<(Vec<u8>, SocketAddr)>>,
+    pub(super) peer_datagram_sender: mpsc::Sender<(Vec<u8>, SocketAddr)>,
     pub(super) transfer_pool: Pool,
 }
 
@@ -30,7 +35,10 @@ impl Sockets {
         config: &Config,
         forwarding_socket: Option<UdpSocket>,
     ) -> anyhow::Result<Self> {
+        let (peer_datagram_sender, receiver) = mpsc::channel(MAX_PEER_DATAGRAM_COUNT);
         Ok(Self {
+            peer_datagrams: receiver.into(),
+            peer_datagram_sender,
             listeners: RwLock::default(),
             forwarding_socket: forwarding_socket
                 .map_or_else(|| bind_forwarding_socket(config), Ok)

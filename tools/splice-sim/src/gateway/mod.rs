@@ -4,6 +4,7 @@ mod acceptor;
 mod evacuation;
 mod flows;
 mod leg;
+mod peer_routes;
 mod process;
 mod upgrade;
 mod worker;
