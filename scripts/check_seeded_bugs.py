@@ -278,6 +278,14 @@ BUGS = [
         ("--replicas",),
     ),
     Bug(
+        "release the replica of a dead holder without a query",
+        "splice-map/src/service/replica/query.rs",
+        ".as_mut().filter(|it| it.state == ReplicaState::InSync)",
+        ".as_mut().filter(|it| it.state == ReplicaState::InSync && !IS_ENABLED)",
+        "P9",
+        ("--replicas", "--replica-releases"),
+    ),
+    Bug(
         "ping no gateway while the release waits for the replica",
         "splice-proto/src/holder/replica.rs",
         "self.select_links(|_| true)",
