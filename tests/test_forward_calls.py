@@ -108,6 +108,19 @@ def test_files_are_renamed_and_linked_across_directories(cluster: Cluster, direc
         assert client.evaluate("Path('renamed').read_text()") == "text"
 
 
+def test_link_from_a_temporary_file_to_the_working_directory_refuses(
+    cluster: Cluster, directory: Path
+) -> None:
+    with connect_to_new_server(cluster, "links") as client:
+        client.execute(f"first = Path({str(directory)!r}, 'first'); first.touch()")
+        client.execute("os.link(first, first.with_name('second')); os.link(first, 'linked')")
+        result = cluster.run_command("move", "links", check=False)
+        assert "/first, which has a hard link" in result.stderr
+        client.execute("os.unlink('linked')")
+        cluster.run_command("move", "links")
+        assert client.evaluate("first.samefile(first.with_name('second'))")
+
+
 def test_file_stays_open_and_mapped_through_a_rename_and_a_move(
     cluster: Cluster, directory: Path
 ) -> None:

@@ -388,7 +388,7 @@ impl Capture<'_> {
             locks,
             features,
             system_v,
-            temporary_paths: files.temporary.lock().list_paths(),
+            temporary_paths: files.temporary.lock().list_paths()?,
             clocks: clocks.take_sample(),
         }))?;
         let (total_time, byte_count) = (start.elapsed(), writer.take_byte_count());
