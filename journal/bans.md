@@ -44,3 +44,8 @@ QUIC charges a connection at its first packet, whose source can be forged. Three
 | Send a Retry once the prefix has used half of a limit | Chosen. Forged packets leave half, and ordinary clients pay nothing. |
 
 The limits are off by default. Any default refuses someone whom 0.4.0 served, such as a carrier's NAT or a load test.
+
+## Results
+
+With 100,000 bans of 17 lengths, a connection cost the gateway 236 µs of CPU time, as it did without bans (medians of 18 alternating rounds
+on an idle machine; 215 to 357 µs). Adding them took 0.24 s. One more ban reset its client 11 to 20 ms after the command started.

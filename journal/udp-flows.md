@@ -63,3 +63,10 @@ An idle flow first took 960 bytes among 9,000. Storing its path once, in the ent
 
 - A gateway reports no release for a moment after each upgrade. Control took that for 0.4.0 and refused a valid URL. It now has the caller retry.
 - The shared receive batch split each slot into chunks, which yields nothing for an empty datagram. QUIC never noticed. Reading the code found this one.
+
+## Capacity on an idle machine
+
+The CPU time for each datagram at a fixed rate suggested 2.1 times nginx with affinity, and 1.5 without. A search for each proxy's
+highest rate gave less: 1.38 (1.14 to 1.54) and 0.96 (0.81 to 2.09), in six runs. The 2.09 is a run in which the machine's
+host took CPU time from nginx's turn. At its highest rate nginx needs 9 to 12 µs for a datagram, against 16 to 20 at the fixed
+rate, so the fixed rate had flattered Splice. Without affinity, a datagram costs 0.81 link packets against 0.27. Nothing has been tuned yet.
