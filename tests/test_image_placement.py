@@ -52,6 +52,12 @@ def test_image_moves_only_to_a_fit_host(tmp_path: Path) -> None:
         assert cluster.run_json("top")[0]["host_free_memory_bytes"] > HEAP_MIB << 20
         assert "HOST FREE MEMORY" in cluster.run_command("top").stdout
         with EvaluatingClient(address) as client:
+            # Until the new instance has reported its requirements, the target itself refuses.
+            probe = "move", "large", f"--to={old.name}"
+            wait_until(
+                lambda: cluster.run_json(*probe, check=False)["outcome"] == "refused",
+                "the instance's requirements",
+            )
             for agent, cause in [
                 (old, "lacks the CPU features popcnt sse4_2"),
                 (small, f"has {FREE_MIB} MiB of free memory, and the image needs 1"),

@@ -59,7 +59,9 @@ def test_stale_gateway_sends_nothing_readable_to_the_next_owner(lab: Lab) -> Non
         capture_packets(lab, gateway.name, "public") as public_capture,
         run_checked_load(service_a, service_b) as load,
     ):
-        lab.add_partition(f"--from={gateway.name}", f"--to=control,{old_holder['host']}")
+        # Another gateway would tell it the new holder.
+        peers = ",".join(peer.name for peer in lab.gateways[1:])
+        lab.add_partition(f"--from={gateway.name}", f"--to=control,{peers},{old_holder['host']}")
         service_a.run_move()
         move_to_address(service_b, next_host, old_holder)
         with run_load(service_a):
