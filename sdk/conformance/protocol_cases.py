@@ -34,11 +34,7 @@ def check_events_reach_their_handlers(sidecar: FakeSidecar) -> None:
         ("Close", "close", CLOSE_REASON),
         ("StreamStatus", "status", {"received": 1, "sent": 2**40, "backlog": 3}),
         ("ConnectionOpen", "connection_open", CLIENT | {"path": "/a?b", "origin": "https://é"}),
-        (
-            "ConnectionOpen",
-            "connection_open",
-            CLIENT | {"protocol": "udp", "path": None, "origin": None},
-        ),
+        ("ConnectionOpen", "connection_open", CLIENT | {"protocol": "udp"}),
         ("ConnectionClose", "connection_close", CLOSE_REASON),
     ]:
         sidecar.send_frames(build_json_event(event, LARGE_ID, value))

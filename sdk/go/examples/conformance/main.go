@@ -60,7 +60,7 @@ func createService(context *splice.Context) (splice.Service, error) {
 		HandleAbort:           func() error { return s.reportHook("abort") },
 		HandleClose:           createReporter[splice.StreamID, splice.CloseReason](s, "close"),
 		HandleStatus:          createReporter[splice.StreamID, splice.StreamStatus](s, "status"),
-		HandleConnectionOpen:  s.reportConnectionOpen,
+		HandleConnectionOpen:  createReporter[splice.ConnectionID, splice.ConnectionInfo](s, "connection_open"),
 		HandleConnectionClose: createReporter[splice.ConnectionID, splice.CloseReason](s, "connection_close"),
 		HandleWritable:        func(id splice.StreamID) error { return s.reportEvent("writable", uint64(id)) },
 		HandleTimer:           func(key uint64) error { return s.reportEvent("timer", key) },
@@ -71,22 +71,6 @@ func createService(context *splice.Context) (splice.Service, error) {
 		handlers.HandleHTTPRequest = s.handleHTTPRequest
 	}
 	return handlers, nil
-}
-
-// reportConnectionOpen reports an absent path or origin as null, as the sidecar sends it.
-func (s *service) reportConnectionOpen(id splice.ConnectionID, info splice.ConnectionInfo) error {
-	report := struct {
-		splice.ClientInfo
-		Path   *string `json:"path"`
-		Origin *string `json:"origin"`
-	}{ClientInfo: info.ClientInfo}
-	if info.Path != "" {
-		report.Path = &info.Path
-	}
-	if info.Origin != "" {
-		report.Origin = &info.Origin
-	}
-	return s.reportEvent("connection_open", uint64(id), report)
 }
 
 func createReporter[ID ~uint64, Value any](s *service, name string) func(ID, Value) error {
