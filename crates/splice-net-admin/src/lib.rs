@@ -5,6 +5,7 @@
 
 mod addresses;
 mod assembler;
+mod fragments;
 mod packet;
 mod programs;
 mod steering;
@@ -12,5 +13,6 @@ mod syscalls;
 pub mod tcp;
 
 pub use addresses::{PendingAddresses, count_ownerless_sockets, list_assigned_ips};
-pub use packet::{Flow, PacketKind, classify_frame};
+pub use fragments::Reassembler;
+pub use packet::{Flow, PacketKind, classify_frame, encode_datagram};
 pub use steering::{FenceTable, Steering};

@@ -6,12 +6,13 @@ use std::{
 };
 
 use etherparse::{
-    LaxNetSlice, LaxSlicedPacket, PacketBuilder, TcpHeader, TcpOptionElement, TransportSlice,
+    IpHeaders, LaxNetSlice, LaxSlicedPacket, PacketBuilder, PacketBuilderStep, TcpHeader,
+    TcpOptionElement, TransportSlice,
 };
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
-/// The addresses of one TCP connection.
+/// The addresses of one TCP connection or UDP flow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Flow {
     pub client_address: SocketAddr,
@@ -20,11 +21,13 @@ pub struct Flow {
 
 /// What a steered frame carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum PacketKind {
+pub enum PacketKind<'a> {
     /// A SYN.
     ConnectionRequest(Flow),
     Segment(Flow),
-    /// UDP, an ICMP error, or a fragment.
+    /// UDP, with its payload.
+    Datagram(Flow, &'a [u8]),
+    /// An ICMP error, or a fragment.
     Other,
 }
 
@@ -50,38 +53,67 @@ impl Flow {
 }
 
 /// Returns the destination and the kind of an Ethernet frame, or `None` unless it carries IP.
-pub fn classify_frame(frame: &[u8]) -> Option<(IpAddr, PacketKind)> {
+pub fn classify_frame(frame: &[u8]) -> Option<(IpAddr, PacketKind<'_>)> {
     let packet = LaxSlicedPacket::from_ethernet(frame).ok()?;
-    let (source_ip, destination_ip): (IpAddr, IpAddr) = match packet.net? {
+    let (source_ip, destination_ip) = get_ips(&packet)?;
+    let create_flow = |source_port, destination_port| Flow {
+        client_address: (source_ip, source_port).into(),
+        public_address: (destination_ip, destination_port).into(),
+    };
+    let kind = match packet.transport {
+        Some(TransportSlice::Tcp(it)) => {
+            let is_request = it.syn() && !it.ack();
+            let kind = if is_request { PacketKind::ConnectionRequest } else { PacketKind::Segment };
+            kind(create_flow(it.source_port(), it.destination_port()))
+        }
+        Some(TransportSlice::Udp(it)) => {
+            PacketKind::Datagram(create_flow(it.source_port(), it.destination_port()), it.payload())
+        }
+        _ => PacketKind::Other,
+    };
+    Some((destination_ip, kind))
+}
+
+/// Returns the frame in which the client of `flow` has sent `payload`.
+pub fn encode_datagram(flow: Flow, payload: &[u8]) -> Option<Vec<u8>> {
+    let Flow { client_address: source, public_address: destination } = flow;
+    let (builder, mut frame) = (create_packet_builder(source.ip(), destination.ip())?, Vec::new());
+    builder.udp(source.port(), destination.port()).write(&mut frame, payload).ok()?;
+    Some(frame)
+}
+
+/// Returns the source and the destination.
+pub(crate) fn read_ips(frame: &[u8]) -> Option<(IpAddr, IpAddr)> {
+    get_ips(&LaxSlicedPacket::from_ethernet(frame).ok()?)
+}
+
+fn get_ips(packet: &LaxSlicedPacket) -> Option<(IpAddr, IpAddr)> {
+    Some(match packet.net.as_ref()? {
         LaxNetSlice::Ipv4(it) => (it.header().source().into(), it.header().destination().into()),
         LaxNetSlice::Ipv6(it) => (it.header().source().into(), it.header().destination().into()),
         LaxNetSlice::Arp(_) => return None,
-    };
-    let Some(TransportSlice::Tcp(segment)) = packet.transport else {
-        return Some((destination_ip, PacketKind::Other));
-    };
-    let flow = Flow {
-        client_address: (source_ip, segment.source_port()).into(),
-        public_address: (destination_ip, segment.destination_port()).into(),
-    };
-    let is_request = segment.syn() && !segment.ack();
-    let kind = if is_request { PacketKind::ConnectionRequest } else { PacketKind::Segment };
-    Some((destination_ip, kind(flow)))
+    })
+}
+
+/// Returns `None` if the IPs have different versions.
+pub(crate) fn create_packet_builder(
+    source: IpAddr,
+    destination: IpAddr,
+) -> Option<PacketBuilderStep<IpHeaders>> {
+    const HOP_LIMIT: u8 = 64;
+    let builder = PacketBuilder::ethernet2([2; 6], [2; 6]);
+    Some(match (source, destination) {
+        (IpAddr::V4(from), IpAddr::V4(to)) => builder.ipv4(from.octets(), to.octets(), HOP_LIMIT),
+        (IpAddr::V6(from), IpAddr::V6(to)) => builder.ipv6(from.octets(), to.octets(), HOP_LIMIT),
+        _ => return None,
+    })
 }
 
 impl Segment {
     pub(crate) fn encode_frame(&self) -> anyhow::Result<Vec<u8>> {
-        const HOP_LIMIT: u8 = 64;
         let Flow { client_address: source, public_address: destination } = self.flow;
-        let builder = PacketBuilder::ethernet2([2; 6], [2; 6]);
-        let builder = match (source.ip(), destination.ip()) {
-            (IpAddr::V4(from), IpAddr::V4(to)) => {
-                builder.ipv4(from.octets(), to.octets(), HOP_LIMIT)
-            }
-            (IpAddr::V6(from), IpAddr::V6(to)) => {
-                builder.ipv6(from.octets(), to.octets(), HOP_LIMIT)
-            }
-            _ => anyhow::bail!("{:?} mixes IP versions", self.flow),
+        let Some(builder) = create_packet_builder(source.ip(), destination.ip()) else {
+            anyhow::bail!("{:?} mixes IP versions", self.flow);
         };
         let mut header =
             TcpHeader::new(source.port(), destination.port(), self.sequence, self.window);

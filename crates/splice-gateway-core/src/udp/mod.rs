@@ -20,11 +20,12 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use splice_api::Scheme;
 use splice_proto::{budget::Pool, listen::to_wildcard};
 pub use table::FlowTable;
 pub use transfer::FlowState;
 
-use crate::{Admission, Counter, Directory};
+use crate::{Admission, Counter, Destination, Directory};
 
 /// Identifies a flow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,6 +114,12 @@ impl FlowResources {
             let public_address = SocketAddr::new(ip, port);
             (port, ip) == key || to_wildcard(public_address) == address
         })
+    }
+
+    /// Returns whether the datagrams for this public address belong to flows, and not to QUIC.
+    pub fn is_udp_address(&self, address: SocketAddr) -> bool {
+        let mut destination = Destination::from_address(Scheme::Udp, address);
+        self.has_flows(address) || self.directory.route_destination(&mut destination).is_ok()
     }
 
     fn get_idle_timeout(&self) -> Duration {

@@ -9,7 +9,10 @@ use anyhow::{Result, anyhow};
 use splice_gateway_core::evacuation::{Source, SourceAction};
 use splice_net_admin::{Flow, tcp::SocketRecord};
 
-use super::{link::Link, router::Route};
+use super::{
+    link::Link,
+    router::{Route, RouteKey},
+};
 use crate::evacuation::{
     Resources,
     messages::{Record, Request, TargetMessage},
@@ -38,7 +41,7 @@ pub(super) async fn move_batch(
 ) -> Outcome {
     let flows = Vec::from_iter(batch.sockets.iter().filter_map(Flow::from_socket));
     let (steering, sockets) = (&link.steering, (&batch.sockets, &flows[..]));
-    link.router.borrow_mut().freeze_flows(&flows);
+    link.router.borrow_mut().freeze_keys(flows.iter().copied().map(RouteKey::Tcp));
     let result = match helper.export_sockets(steering, sockets).await {
         Ok(socket_records) => {
             offer_batch(attach_sockets(&batch, socket_records), source, link).await

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail};
 use serde_bytes::ByteBuf;
-use splice_net_admin::Steering;
+use splice_net_admin::{Reassembler, Steering};
 use splice_peer::{PeerConnection, Protocol};
 use tokio::{
     sync::{Mutex, mpsc},
@@ -107,7 +107,7 @@ impl Link {
     /// Routes the steered frames. Returns only with an error.
     pub(super) async fn route_frames(&self) -> Result<()> {
         let tap = splice_node::register_descriptor(self.steering.tap.as_fd())?;
-        let mut buffer = vec![0; MAX_FRAME_LEN];
+        let (mut buffer, mut reassembler) = (vec![0; MAX_FRAME_LEN], Reassembler::default());
         loop {
             let (mut readiness, mut frames) = (tap.readable().await?, Vec::new());
             let is_target_silent = self.is_target_silent();
@@ -116,9 +116,10 @@ impl Link {
                     readiness.clear_ready();
                     break;
                 };
-                match self.router.borrow_mut().route_frame(frame, is_target_silent) {
-                    Some(Route::Local) => inject_frame(&self.steering, frame),
-                    Some(Route::Target) => frames.push(ByteBuf::from(frame)),
+                let Some(frame) = reassembler.reassemble_frame(frame) else { continue };
+                match self.router.borrow_mut().route_frame(&frame, is_target_silent) {
+                    Some(Route::Local) => inject_frame(&self.steering, &frame),
+                    Some(Route::Target) => frames.push(ByteBuf::from(frame.into_owned())),
                     None => {}
                 }
             }

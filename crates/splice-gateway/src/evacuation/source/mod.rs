@@ -2,6 +2,7 @@
 
 mod batches;
 mod blockers;
+mod datagrams;
 mod link;
 mod router;
 mod run;

@@ -17,6 +17,7 @@ use super::{
     Evacuations, Plan,
     batches::{Outcome, move_batch},
     blockers::{describe_unconfirmed_services, list_unmovable_connections},
+    datagrams::create_classifier,
     link::Link,
     router::Router,
 };
@@ -61,7 +62,8 @@ pub(super) async fn run_evacuation(
         }
         sleep(RETRY_INTERVAL).await;
     };
-    let link = Link::new(steering, Router::new(plan.public_ips.clone(), is_resumed));
+    let classifier = create_classifier(resources.data_path.clone());
+    let link = Link::new(steering, Router::new(plan.public_ips.clone(), classifier, is_resumed));
     let run = Run { evacuations, resources, plan, link, has_target_addresses: Cell::new(false) };
     let (is_batch_undecided, mut source) = (Cell::new(false), Source::default());
     let move_everything = async {
