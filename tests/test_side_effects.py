@@ -32,7 +32,7 @@ run(Room)
 def test_live_gateway_is_removed_or_revoked_only_by_force(isolated_cluster: Cluster) -> None:
     cluster = isolated_cluster
     client = connect_to_new_service(cluster, "ledger")
-    wait_until(lambda: cluster.run_json("top")[0]["connection_count"], "a report")
+    # The gateway's last heartbeat is usually older than the connection.
     for command in ("gateway remove gateway-1", "key revoke gateway/gateway-1"):
         assert "1 connections" in cluster.run_command(*command.split(), check=False).stderr
     client.verify_request()

@@ -21,6 +21,7 @@ use crate::leader_request::{Heartbeat, LeaderRequest};
 
 /// The time in which instances say which gateways they hear.
 pub(super) const LINK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) async fn list_hosts(call: Call, _: NoBody) -> JsonResult<Vec<Host>> {
     call.call_leader(LeaderRequest::ListHosts).await
@@ -51,25 +52,37 @@ pub(super) async fn remove_gateway(call: Call<ForceQuery>, _: NoBody) -> JsonRes
 }
 
 /// Refuses a call that would reset the clients of the live gateway `name`.
+///
+/// Only a heartbeat that was built after the start of the call shows that it has none. A gateway
+/// sends one heartbeat at a time, so that is the second to arrive.
 pub(super) async fn check_no_clients(call: &Call<ForceQuery>, name: &str) -> Result<(), ApiError> {
-    let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
-    let Some(gateway) = gateways.into_iter().find(|it| it.name == name) else { return Ok(()) };
-    if !gateway.is_live {
-        return check_no_links(call, gateway).await;
-    }
-    let (code, message) = match gateway.load.map(|load| load.connection_count) {
-        Some(0) => return Ok(()),
-        None => {
-            (ErrorCode::Unavailable, format!("gateway {name} has yet to report to this leader"))
+    let mut initial_heartbeat_count = u64::MAX;
+    let mut is_report_current = false;
+    loop {
+        let gateways: Vec<Gateway> =
+            call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+        let Some(gateway) = gateways.into_iter().find(|it| it.name == name) else { return Ok(()) };
+        if !gateway.is_live {
+            return check_no_links(call, gateway).await;
         }
-        Some(count) => (
-            ErrorCode::Refused,
-            format!(
-                "gateway {name} is live, and its {count} connections would be reset: drain or stop it, or use force"
-            ),
-        ),
-    };
-    Err(ApiError::new(code, message))
+        match gateway.load.map(|load| load.connection_count) {
+            Some(0) if is_report_current => return Ok(()),
+            Some(0) | None => {}
+            Some(count) => {
+                let message = format!(
+                    "gateway {name} is live, and its {count} connections would be reset: drain or stop it, or use force"
+                );
+                return Err(ApiError::new(ErrorCode::Refused, message));
+            }
+        }
+        sleep(HEARTBEAT_POLL_INTERVAL).await;
+        let request = DiagnosticRequest::CountHeartbeats { gateway: name.to_owned() };
+        let heartbeat_count: u64 =
+            Json::from_text(call.consensus.call_diagnostics(&request).await?).decode()?;
+        // A new leader counts from zero.
+        initial_heartbeat_count = initial_heartbeat_count.min(heartbeat_count);
+        is_report_current = heartbeat_count >= initial_heartbeat_count + 2;
+    }
 }
 
 /// Asks the instances whether the silent `gateway` is only cut off from control, and fails if so.

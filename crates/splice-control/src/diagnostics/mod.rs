@@ -24,6 +24,7 @@ pub(crate) enum DiagnosticRequest {
     ReadLogs { service: String, request: LogRequest },
     PollLogQueries { host: String, answer: LogAnswer, wait_ms: u64 },
     GetLinkAge(Incarnation),
+    CountHeartbeats { gateway: String },
     RecordIssuer { issuer_id: String, instance_ids: Vec<InstanceId> },
 }
 
@@ -109,6 +110,9 @@ impl Consensus {
                 &self
                     .read_scheduler(|it, _, now_ms| it.get_link_age_ms(incarnation, now_ms))
                     .await?,
+            ),
+            DiagnosticRequest::CountHeartbeats { gateway } => serde_json::to_vec(
+                &self.read_scheduler(|it, _, _| it.count_gateway_heartbeats(&gateway)).await?,
             ),
             DiagnosticRequest::RecordIssuer { issuer_id, instance_ids } => {
                 let issuers = instance_ids.into_iter().map(|id| (id, issuer_id.clone()));

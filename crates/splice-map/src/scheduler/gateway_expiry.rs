@@ -29,6 +29,12 @@ impl Scheduler {
     pub fn get_link_age_ms(&self, incarnation: Incarnation, now_ms: u64) -> Option<u64> {
         self.heartbeats.linked_gateways.get(&incarnation).map(|&it| now_ms.saturating_sub(it))
     }
+
+    /// Returns how many timely heartbeats this leader has received from the gateway `name`.
+    pub fn count_gateway_heartbeats(&self, name: &str) -> u64 {
+        let contacts = self.heartbeats.gateways.get(name).into_iter().flat_map(|it| it.values());
+        contacts.map(|contact| contact.timely_count).sum()
+    }
 }
 
 impl GatewayExpiry {

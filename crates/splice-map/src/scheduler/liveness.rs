@@ -23,6 +23,8 @@ pub(super) struct GatewayContact {
     pub heard_at_ms: u64,
     /// The arrival of the last heartbeat without `is_delayed`.
     heard_timely_at_ms: Option<u64>,
+    /// The number of those heartbeats.
+    pub timely_count: u64,
 }
 
 #[derive(Default)]
@@ -67,6 +69,7 @@ impl GatewayContact {
         self.heard_at_ms = now_ms;
         if !heartbeat.is_delayed {
             self.heard_timely_at_ms = Some(now_ms);
+            self.timely_count += 1;
         } else if heartbeat.applied_version < self.heartbeat.applied_version {
             return;
         }
