@@ -42,6 +42,10 @@ now names the second member, and the entries that were listed when the cluster s
 It also compares the index of the membership entry, not of the last entry: a disk copied between the record and the new member's
 entry had a longer log, and did not wait.
 
-**Tests.** `copy_of_the_whole_machine_waits_for_the_listed_nodes`, `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`,
+The entries that were listed when the cluster shrank broke that rule again: they removed a wait. A copy of the machine from between an
+override and the regrowth acknowledged a write without a quorum. The record now has only the second member. The cost is the one in the table:
+a cluster that stays at one node needs an edit of its list before its next reboot, as it already did under systemd.
+
+**Tests.** `copy_of_the_whole_machine_waits_for_the_listed_nodes`, `copy_of_the_whole_machine_from_after_an_override_waits_for_the_listed_nodes`, `isolated_disk_of_the_only_member_accepts_no_write_and_then_rejoins`,
 `growth_record_exposes_an_old_disk_whose_configuration_lists_no_other_node` and
 `only_member_does_not_wait_for_an_address_that_forwards_to_itself`.

@@ -52,10 +52,6 @@ impl From<Vec<SocketAddr>> for ControlAddresses {
 }
 
 impl ControlAddresses {
-    pub fn contains_entry(&self, entry: &str) -> bool {
-        self.0.iter().any(|it| it == entry)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

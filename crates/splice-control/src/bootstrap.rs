@@ -18,7 +18,6 @@ use crate::{
     Config, Peer,
     certificates::Certificates,
     clock::get_unix_time_ms,
-    growth_record::{GrowthRecord, GrowthRecordFile},
     old_disk::remove_planned_members,
     raft::{Entry, LogId, MemberId, Vote, encode_proposal, generate_member_id},
     record::decode_versioned_record,
@@ -98,12 +97,10 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
             );
             let database = Database::create(directory, member_id, &changes)?;
             remove_planned_members(directory)?;
-            let retired_addresses = config.control_addresses.clone();
-            let record =
-                GrowthRecord { member_id, membership_index: None, peer: None, retired_addresses };
-            if let Err(error) = GrowthRecordFile::new(config).write(&record) {
-                tracing::warn!(%error, "remove the former members from control_addresses");
-            }
+            tracing::warn!(
+                "after a reboot, the node waits for the other nodes in control_addresses: add them \
+                 as members, or remove them from that list"
+            );
             // A key that is issued after this command must state a later second than the restore.
             thread::sleep(Duration::from_millis(1_000 - get_unix_time_ms() % 1_000));
             database

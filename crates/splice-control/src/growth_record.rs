@@ -3,7 +3,6 @@
 use std::{fs, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
-use splice_client::ControlAddresses;
 use splice_identity::write_private_file;
 
 use crate::{Config, Peer, raft::MemberId};
@@ -18,9 +17,7 @@ pub(crate) struct GrowthRecord {
     /// The log index of the membership in which `member_id` was alone.
     pub membership_index: Option<u64>,
     /// The member that was then added.
-    pub peer: Option<Peer>,
-    /// `control_addresses` as of the removal of the last other member. A start does not wait for them.
-    pub retired_addresses: ControlAddresses,
+    pub peer: Peer,
 }
 
 pub(crate) struct GrowthRecordFile(PathBuf);

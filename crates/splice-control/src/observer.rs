@@ -12,17 +12,8 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(50);
 const MAP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn observe_raft(node: &Node, consensus: &Consensus) {
-    let mut was_sole_member = None;
     loop {
         let raft = consensus.get_raft_metrics();
-        let is_sole_member = raft.membership_config.nodes().all(|(id, _)| *id == raft.id);
-        // An old disk that a peer has exposed also has one member, but it never leads.
-        if !is_sole_member || raft.state.is_leader() {
-            let previous = was_sole_member.replace(is_sole_member);
-            if is_sole_member && previous != Some(true) {
-                consensus.record_sole_membership(previous.is_some());
-            }
-        }
         let quorum = consensus.check_quorum().map_err(|error| error.message);
         let is_voter = raft.membership_config.voter_ids().any(|id| id == raft.id);
         let next_index = raft.last_log_index.map_or(0, |index| index + 1);

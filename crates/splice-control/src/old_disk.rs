@@ -43,7 +43,7 @@ impl ListedNodes {
     /// Returns the second member, if the disk at `position` is from before its addition.
     pub fn find_later_member(&self, position: &Position) -> Option<Peer> {
         let record = self.growth_record_file.read(get_sole_member_id(position)?)?;
-        record.peer.filter(|_| position.membership_index <= record.membership_index)
+        (position.membership_index <= record.membership_index).then_some(record.peer)
     }
 
     pub fn set_addresses(&self, addresses: ControlAddresses) {
@@ -66,15 +66,6 @@ impl ListedNodes {
             .collect()
     }
 
-    /// Returns the other entries for which the disk of the sole member `member_id` waits.
-    async fn list_awaited_entries(&self, member_id: MemberId) -> Vec<(String, Vec<SocketAddr>)> {
-        let mut entries = self.list_other_entries().await;
-        if let Some(record) = self.growth_record_file.read(member_id) {
-            entries.retain(|(entry, _)| !record.retired_addresses.contains_entry(entry));
-        }
-        entries
-    }
-
     /// Fails with the reason if the disk of `own` has one member, and a listed node is missing from
     /// `answering_addresses`. Those are the dialled ones, since an entry may be a proxy or an alias.
     pub async fn check_sole_member(
@@ -82,8 +73,10 @@ impl ListedNodes {
         own: &NodeReport,
         answering_addresses: &[SocketAddr],
     ) -> Result<(), String> {
-        let Some(member_id) = get_sole_member_id(&own.position) else { return Ok(()) };
-        let mut entries = self.list_awaited_entries(member_id).await;
+        if get_sole_member_id(&own.position).is_none() {
+            return Ok(());
+        }
+        let mut entries = self.list_other_entries().await;
         entries.retain(|(_, resolved)| !resolved.iter().any(|it| answering_addresses.contains(it)));
         let silent_entries: Vec<_> = entries.into_iter().map(|(entry, _)| entry).collect();
         if silent_entries.is_empty() {
@@ -124,48 +117,16 @@ pub(crate) fn list_planned_members(data_directory: &Path, position: &Position) -
 }
 
 impl Consensus {
-    /// Returns a record of the current membership.
-    fn build_growth_record(&self, peer: Option<Peer>) -> GrowthRecord {
-        GrowthRecord {
-            member_id: *self.raft.node_id(),
-            membership_index: self.get_raft_metrics().membership_config.log_id().map(|it| it.index),
-            peer,
-            retired_addresses: ControlAddresses::default(),
-        }
-    }
-
-    /// Updates the growth record of a node that leads alone. `has_shrunk` says that this process
-    /// has seen other members.
-    pub fn record_sole_membership(&self, has_shrunk: bool) {
-        let file = &self.listed_nodes.growth_record_file;
-        let mut record = self.build_growth_record(None);
-        let growth = file.read(record.member_id).filter(|it| it.peer.is_some());
-        if has_shrunk
-            || growth.as_ref().is_some_and(|it| it.membership_index < record.membership_index)
-        {
-            record.retired_addresses = self.listed_nodes.addresses.lock().clone();
-        } else if growth.is_none() {
-            return;
-        }
-        if let Err(error) = file.write(&record) {
-            tracing::debug!(%error, "cannot write the growth record");
-        }
-    }
-
     /// Makes an older disk of this node wait for the second member `peer`, or else refuses it.
     pub async fn record_growth(&self, peer: &Peer) -> Result<(), ApiError> {
         let Peer { name, address } = peer;
         let entries = self.listed_nodes.list_other_entries().await;
-        let (file, record) =
-            (&self.listed_nodes.growth_record_file, self.build_growth_record(Some(peer.clone())));
-        let Err(error) = file.write(&record) else { return Ok(()) };
-        if file.read(record.member_id).is_some() {
-            return Err(build_refusal(format!(
-                "the only member {:?} cannot record the addition of {name:?} ({error}): make that \
-                 file writable, or delete it",
-                self.name
-            )));
-        }
+        let record = GrowthRecord {
+            member_id: *self.raft.node_id(),
+            membership_index: self.get_raft_metrics().membership_config.log_id().map(|it| it.index),
+            peer: peer.clone(),
+        };
+        let Err(error) = self.listed_nodes.growth_record_file.write(&record) else { return Ok(()) };
         if entries.iter().any(|(_, resolved)| resolved.contains(address)) {
             return Ok(());
         }
@@ -182,7 +143,7 @@ impl Consensus {
         if self.list_members().len() > 1 {
             return None;
         }
-        let entries = self.listed_nodes.list_awaited_entries(*self.raft.node_id()).await;
+        let entries = self.listed_nodes.list_other_entries().await;
         let (entry, _) = entries.into_iter().next()?;
         let message = format!(
             "after a reboot, the only control node {} waits for {entry}: add that member, or remove \

@@ -339,6 +339,24 @@ async fn copy_of_the_whole_machine_waits_for_the_listed_nodes() {
 }
 
 #[tokio::test]
+async fn copy_of_the_whole_machine_from_after_an_override_waits_for_the_listed_nodes() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    let survivor = &mut cluster.nodes[0];
+    recover_node(&survivor.config, Recovery::ForceNewCluster { backup_file: None }).unwrap();
+    // Whether the cluster has regrown since, nothing on this machine can tell after a reboot.
+    survivor.start();
+    create_service(&cluster.operator, "early").await.unwrap();
+    let survivor = &mut cluster.nodes[0];
+    survivor.kill_and_remove_mark();
+    survivor.config.election_timeout_ms = 100;
+    survivor.start();
+    wait_until("the wait", async || survivor.read_log().contains("silent members")).await;
+    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
+    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+}
+
+#[tokio::test]
 async fn disk_of_the_only_member_accepts_no_write_before_later_members_can_call() {
     let mut cluster = Cluster::start(1).await;
     cluster.nodes[0].kill();
@@ -401,14 +419,12 @@ async fn forced_new_cluster_waits_for_no_planned_member_after_a_reboot() {
     let peers: Vec<_> = cluster.nodes.iter().map(|node| node.peer.clone()).collect();
     let founder = &mut cluster.nodes[0];
     splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
-    // `add_two_members` has blocked the growth record.
-    std::fs::remove_dir(founder.config.intermediate_key_file.with_file_name("growth.json"))
-        .unwrap();
     recover_node(&founder.config, Recovery::ForceNewCluster { backup_file: None }).unwrap();
     founder.start();
-    wait_until("the growth record", async || !has_reboot_warning(&cluster).await).await;
+    wait_until("the warning", async || has_reboot_warning(&cluster).await).await;
     let founder = &mut cluster.nodes[0];
     founder.kill_and_remove_mark();
+    list_only_own_address(founder);
     founder.start();
     assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
 }
