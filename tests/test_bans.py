@@ -136,6 +136,20 @@ def test_ban_from_a_service_spares_the_others_and_ends_with_it(cluster: Cluster)
     assert expected not in cluster.run_json("ban", "list")
 
 
+def test_restore_of_a_deleted_service_brings_back_only_its_bans(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    backup_file, port = str(tmp_path / "backup"), cluster.create_service("lost", "tcp")["tcp"]
+    cluster.run_command("ban", "add", "127.0.9.1", "--service=lost")
+    cluster.run_command("ban", "add", "127.0.9.2")
+    cluster.run_command("backup", backup_file)
+    cluster.run_command("ban", "remove", "127.0.9.2")
+    cluster.run_command("service", "delete", "lost")
+    cluster.run_command("restore", backup_file, "--force")
+    wait_until(lambda: is_admitted(cluster, "127.0.9.2", port), "the restored service")
+    assert not is_admitted(cluster, "127.0.9.1", port)
+
+
 def test_ban_ends_after_its_latest_duration(cluster: Cluster) -> None:
     port = cluster.create_service("timed", "tcp")["tcp"]
     cluster.run_command("ban", "add", "127.0.6.1", "127.0.6.2", "--duration=600")

@@ -1,4 +1,4 @@
-"""`udp://` beside the nodes and instances of release 0.4.0, which lacks it."""
+"""`udp://` and bans beside the nodes and instances of release 0.4.0, which lacks them."""
 
 from pathlib import Path
 
@@ -6,6 +6,7 @@ import pytest
 
 from cluster import PREVIOUS_BINARY, SPLICE_BINARY, run_dev_cluster, wait_until
 from node_maintenance import restart_node
+from test_bans import is_admitted
 from udp_clients import Player
 
 pytestmark = pytest.mark.upgrade
@@ -47,3 +48,18 @@ def test_url_is_refused_until_every_node_is_upgraded(tmp_path: Path) -> None:
             program.symlink_to(SPLICE_BINARY)
             cluster.run_command("move", "game")
             player.exchange()
+
+
+def test_old_gateway_gets_no_routes_while_a_ban_exists(tmp_path: Path) -> None:
+    banned_ip = "127.0.3.1"
+    with run_dev_cluster(tmp_path / "cluster", "--gateways=1", "--hosts=1") as cluster:
+        [gateway], port = cluster.gateways, cluster.create_service("game", "tcp")["tcp"]
+        cluster.run_command("ban", "add", banned_ip)
+        gateway.kill()
+        gateway.command[0] = PREVIOUS_BINARY
+        cluster.restart_node(gateway)
+        log_file = Path(gateway.log_file)
+        wait_until(lambda: "would ignore the cluster's bans" in log_file.read_text(), "the refusal")
+        assert not is_admitted(cluster, banned_ip, port)
+        cluster.run_command("ban", "remove", banned_ip)
+        wait_until(lambda: is_admitted(cluster, banned_ip, port), "the routes")

@@ -10,7 +10,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
     Method, StatusCode,
     body::Incoming,
-    header::{CONTENT_TYPE, DATE},
+    header::{CONTENT_TYPE, DATE, USER_AGENT},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use splice_api::{
@@ -172,7 +172,10 @@ impl<'a> Request<'a> {
 
     async fn send_to_node(&self, address: SocketAddr) -> Result<Incoming, ApiError> {
         let uri = format!("https://{address}{}", self.path_and_query);
-        let mut builder = hyper::Request::builder().method(&self.method).uri(&uri);
+        let mut builder = hyper::Request::builder()
+            .method(&self.method)
+            .uri(&uri)
+            .header(USER_AGENT, concat!("splice/", env!("CARGO_PKG_VERSION")));
         if let Some(content_type) = self.content_type {
             builder = builder.header(CONTENT_TYPE, content_type);
         }

@@ -30,3 +30,19 @@ pub fn check_node_releases(
     );
     Err(ApiError::new(ErrorCode::Refused, message))
 }
+
+/// Withholds the routes from a gateway that would serve banned clients.
+pub fn check_gateway_applies_bans(
+    name: &str,
+    release: Option<Release>,
+    map: &RouteMap,
+) -> Result<(), ApiError> {
+    if release >= Some(Release::FIRST_WITH_UDP) || !map.has_bans() {
+        return Ok(());
+    }
+    let message = format!(
+        "gateway {name} would ignore the cluster's bans: upgrade it to release {}, or remove them",
+        Release::FIRST_WITH_UDP
+    );
+    Err(ApiError::new(ErrorCode::Refused, message))
+}

@@ -63,6 +63,10 @@ impl Bans {
 }
 
 impl RouteMap {
+    pub fn has_bans(&self) -> bool {
+        !self.cluster.bans.expiry_times_ms.is_empty()
+    }
+
     pub fn list_bans(&self) -> Vec<Ban> {
         let describe_ban = |(&(service_id, prefix), &expires_at_ms): (&BanKey, _)| {
             let service = match service_id {
@@ -117,10 +121,17 @@ impl RouteMap {
         Ok(())
     }
 
-    /// Adds the bans of a lost cluster's backup, with the times at which they would have expired.
-    pub(crate) fn restore_bans(&mut self, backup: Bans) {
+    /// Adds the bans of `backup` whose service passes `is_restored`, with the times at which they
+    /// would have expired.
+    pub(crate) fn restore_bans(
+        &mut self,
+        backup: Bans,
+        is_restored: impl Fn(Option<ServiceId>) -> bool,
+    ) {
         let mut bans = backup.expiry_times_ms;
-        bans.retain(|key, _| !self.cluster.bans.expiry_times_ms.contains_key(key));
+        bans.retain(|key, _| {
+            is_restored(key.0) && !self.cluster.bans.expiry_times_ms.contains_key(key)
+        });
         self.insert_bans(bans.into_iter());
     }
 

@@ -8,11 +8,11 @@ use std::{
 use axum::{
     RequestPartsExt,
     extract::{self, RawPathParams, Request},
-    http::header::{DATE, IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE},
+    http::header::{DATE, IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, USER_AGENT},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splice_api::{
-    ApiError, ErrorCode, MAX_WAIT_MS, WaitQuery,
+    ApiError, ErrorCode, MAX_WAIT_MS, Release, WaitQuery,
     path::{
         AGENT_HEARTBEAT, AGENT_INVENTORY, GATEWAY_HEARTBEAT, GATEWAY_INVENTORY, GATEWAY_WATCH,
         IDEMPOTENCY_KEY_HEADER,
@@ -53,6 +53,8 @@ pub(super) struct Call<Query = NoQuery> {
     pub idempotency_key: Option<String>,
     /// The caller's time, from a valid `Date` header.
     pub date: Option<SystemTime>,
+    /// The caller's release, from `User-Agent`. Release 0.4.0 sends none.
+    pub release: Option<Release>,
 }
 
 impl<Query: DeserializeOwned> Call<Query> {
@@ -127,7 +129,14 @@ impl<Query: DeserializeOwned> Call<Query> {
         }
         let date =
             head.headers.get(DATE).and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
-        Ok((Self { node, consensus, caller, parameter, query, idempotency_key, date }, body))
+        let release = head
+            .headers
+            .get(USER_AGENT)
+            .and_then(|it| it.to_str().ok()?.strip_prefix("splice/")?.to_owned().try_into().ok());
+        Ok((
+            Self { node, consensus, caller, parameter, query, idempotency_key, date, release },
+            body,
+        ))
     }
 }
 

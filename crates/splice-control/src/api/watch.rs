@@ -24,6 +24,7 @@ use super::{
 use crate::{
     feed::{Feed, Update, encode_line},
     metrics::GaugeGuard,
+    node_releases::check_gateway_applies_bans,
     replica::Subscription,
 };
 
@@ -60,6 +61,7 @@ pub(super) async fn watch_gateway(call: Call<WatchQuery>, _: NoBody) -> WatchRes
     // A gateway that is told to register again would accept a map that is older than its own.
     map.check_not_behind(call.query.since)?;
     let group = map.get_gateway_group(&name)?.to_owned();
+    check_gateway_applies_bans(&name, call.release, &map)?;
     drop(map);
     let feed = call.node.feeds.get_feed(&group);
     open_stream(call, Source::Gateway { name, feed }, [Topic::Group(group)]).await

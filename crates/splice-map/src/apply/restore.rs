@@ -4,7 +4,10 @@
 //! and keeps its holder only if that holder confirms that it is still active at the same epoch. An
 //! empty map first learns the current holders from the nodes.
 
-use std::{collections::btree_map::Entry, sync::Arc};
+use std::{
+    collections::{BTreeSet, btree_map::Entry},
+    sync::Arc,
+};
 
 use splice_api::{
     ApiError, Committed, ErrorCode, HostRegistration, MovePhase, RESTORE_ACTOR, ReshufflePolicy,
@@ -81,9 +84,10 @@ impl RouteMap {
                 ..Adoption::default()
             })
         });
+        let mut bans = std::mem::take(&mut backup.bans);
         if is_other_cluster {
             self.skip_lost_versions(&backup);
-            self.restore_bans(std::mem::take(&mut backup.bans));
+            self.restore_bans(std::mem::take(&mut bans), |_| true);
             self.restore_nodes(backup);
         }
         if is_other_cluster && self.services.is_empty() && !self.cluster.is_version_1() {
@@ -102,6 +106,9 @@ impl RouteMap {
             self.cluster.adoption = Some(adoption);
         } else {
             let changes = self.list_service_changes(&adoption.services);
+            let is_missing = |map: &Self, id| map.services.get(&id).is_none_or(|it| it.is_deleted);
+            let mut missing_ids: BTreeSet<_> =
+                adoption.services.keys().copied().filter(|&id| is_missing(self, id)).collect();
             if force && self.cluster.is_version_4() {
                 self.release_changed_urls(&adoption.services);
             }
@@ -130,6 +137,8 @@ impl RouteMap {
                     None => drop(self.restore_or_skip_service(service)),
                 }
             }
+            missing_ids.retain(|&id| !is_missing(self, id));
+            self.restore_bans(bans, |id| id.is_some_and(|id| missing_ids.contains(&id)));
             let policy = adoption.policy.policy.take();
             let action = self.describe_policy_change(policy.as_ref());
             if !force {
