@@ -10,6 +10,10 @@ use std::fmt::Display;
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// With `ErrorCode::NoVacancy`: the addresses of the control nodes, separated by commas.
 pub const MEMBERS_HEADER: &str = "splice-control-members";
+/// From an agent: the id of the instance on its host for which it makes an instance's call.
+pub const RELAYED_INSTANCE_HEADER: &str = "splice-instance";
+/// With [`RELAYED_INSTANCE_HEADER`]: the id of the issuer of that instance's certificate.
+pub const RELAYED_ISSUER_HEADER: &str = "splice-instance-issuer";
 
 /// GET: `Status`.
 pub const STATUS: &str = "/v1/status";
