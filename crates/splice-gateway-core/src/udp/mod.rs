@@ -5,6 +5,7 @@
 //! So the players of a finished match never reach the next owner of the port.
 
 mod admission;
+mod evacuation;
 mod flow;
 mod table;
 #[cfg(test)]

@@ -79,8 +79,7 @@ impl<L: Copy> FlowTable<L> {
     /// Logs, queues or drops a datagram from a client.
     #[inline]
     pub fn handle_datagram(&mut self, path: FlowPath, data: &[u8], core: &mut WorkerCore<L>) {
-        let hash = self.hasher.hash_one(path);
-        let known_key = self.keys_by_path.find(hash, |&key| self.flows[key].path == path).copied();
+        let known_key = self.find_flow(path);
         let is_open = known_key.is_some_and(|key| {
             let flow = &mut self.flows[key];
             flow.input_time = core.now();
@@ -141,12 +140,23 @@ impl<L: Copy> FlowTable<L> {
     /// Ends the flows whose service has lost their public address. Call it after the core has
     /// applied `update`, and before confirming that.
     pub fn handle_map_update(&mut self, update: &MapUpdate, core: &mut WorkerCore<L>) {
+        if update.has_url_changes {
+            self.end_unlisted_flows(|_| true, core);
+        }
+    }
+
+    /// Ends the flows whose service has lost their public address, if that `is_affected`.
+    pub fn end_unlisted_flows(
+        &mut self,
+        is_affected: impl Fn(SocketAddr) -> bool,
+        core: &mut WorkerCore<L>,
+    ) {
         let is_lost = |&(address, service_id): &(SocketAddr, ServiceId)| {
             let mut destination = Destination::from_address(Scheme::Udp, address);
             let found = self.resources.directory.route_destination(&mut destination);
             !found.is_ok_and(|found| found.service.id == service_id)
         };
-        let owners = self.flow_counts.keys().take_while(|_| update.has_url_changes);
+        let owners = self.flow_counts.keys().filter(|(address, _)| is_affected(*address));
         let lost_owners: BTreeSet<_> = owners.copied().filter(is_lost).collect();
         if lost_owners.is_empty() {
             return;
@@ -270,8 +280,24 @@ impl<L: Copy> FlowTable<L> {
         key
     }
 
-    fn remove_flow(&mut self, key: FlowKey, reason: CloseReason, core: &mut WorkerCore<L>) {
+    #[inline]
+    pub(super) fn find_flow(&self, path: FlowPath) -> Option<FlowKey> {
+        let hash = self.hasher.hash_one(path);
+        self.keys_by_path.find(hash, |&key| self.flows[key].path == path).copied()
+    }
+
+    pub(super) fn remove_flow(
+        &mut self,
+        key: FlowKey,
+        reason: CloseReason,
+        core: &mut WorkerCore<L>,
+    ) {
         self.end_session(key, reason, core);
+        self.forget_flow(key);
+    }
+
+    /// Removes a flow that has no client in the core.
+    pub(super) fn forget_flow(&mut self, key: FlowKey) {
         let Some(flow) = self.flows.remove(key) else { return };
         let entry = self.keys_by_path.find_entry(self.hasher.hash_one(flow.path), |&it| it == key);
         entry.expect("each flow has an entry").remove();

@@ -18,7 +18,7 @@ use crate::{ClientKey, Lease, StreamKey};
 /// One flow, without its client in the core. Its serialized form is positional.
 #[derive(Serialize, Deserialize)]
 pub struct FlowState {
-    path: FlowPath,
+    pub(super) path: FlowPath,
     service_id: ServiceId,
     age: Duration,
     idle_time: Duration,
@@ -65,7 +65,7 @@ impl<L: Copy> FlowTable<L> {
     }
 }
 
-fn export_state(flow: &Flow, now: Instant) -> FlowState {
+pub(super) fn export_state(flow: &Flow, now: Instant) -> FlowState {
     let queue = flow.session.iter().flat_map(|it| &it.queue).flat_map(|it| &it.datagrams);
     FlowState {
         path: flow.path,

@@ -1,7 +1,11 @@
 //! Takes backends out of a running worker, and adds those of another machine. The states are those
 //! of an upgrade, but have no links.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Instant,
+};
 
 use splice_api::Scheme;
 use splice_proto::{
@@ -30,6 +34,8 @@ pub struct EvacuationSurvey {
     pub unconfirmed_services: Vec<String>,
     /// The tunnels that have streams or unacknowledged frames.
     pub tunnel_count: usize,
+    /// The public ports of those that carry UDP flows.
+    pub udp_ports: BTreeSet<u16>,
     /// The tunnels from another gateway that no holder has attached to this one.
     pub pending_reassignment_count: usize,
 }
@@ -84,6 +90,7 @@ impl<L: Copy> WorkerCore<L> {
         for (key, _) in self.list_evacuable_keys() {
             survey.tunnel_count += 1;
             let backend = &mut self.backends[key];
+            survey.udp_ports.extend(get_udp_port(backend.class));
             if !backend.upstream.probe_reassignment() {
                 survey.unconfirmed_services.push(backend.service.name.clone());
                 self.mark_dirty(key);
@@ -92,7 +99,7 @@ impl<L: Copy> WorkerCore<L> {
     }
 
     /// Selects whole tunnels with about `max_client_count` clients, and closes their links. A larger
-    /// tunnel makes a batch by itself. Run the actions before and afterwards.
+    /// tunnel makes a batch by itself. It omits UDP flows. Run the actions before and afterwards.
     pub fn select_batch(
         &mut self,
         max_client_count: usize,
@@ -100,22 +107,55 @@ impl<L: Copy> WorkerCore<L> {
     ) -> BatchSelection {
         let (mut selected, mut total_weight) = (Vec::new(), 0);
         for (key, keys) in self.list_evacuable_keys() {
-            let (upstream, weight) =
-                (&mut self.backends[key].upstream, keys.clients.len() + TUNNEL_WEIGHT);
-            if !upstream.is_reassignable() {
-                upstream.request_latest_version();
-                self.mark_dirty(key);
-            } else if (selected.is_empty() || total_weight + weight <= max_client_count)
+            let weight = keys.clients.len() + TUNNEL_WEIGHT;
+            if get_udp_port(self.backends[key].class).is_none()
+                && self.request_reassignable_version(key)
+                && (selected.is_empty() || total_weight + weight <= max_client_count)
                 && keys.clients.iter().all(|&client| can_move(client))
             {
-                upstream.close_links(self.now);
-                self.mark_dirty(key);
-                self.run_upstream_actions(key);
                 total_weight += weight;
                 selected.push(key);
             }
         }
-        BatchSelection(selected)
+        self.close_selected_links(selected)
+    }
+
+    /// Returns those of `ports` whose every tunnel can move, with about `max_client_count` flows. A
+    /// larger port makes a batch by itself.
+    pub fn select_ports(
+        &mut self,
+        ports: &BTreeSet<u16>,
+        max_client_count: usize,
+        can_move: impl Fn(ClientKey) -> bool,
+    ) -> BTreeSet<u16> {
+        let mut weights = BTreeMap::from_iter(ports.iter().map(|&port| (port, 0)));
+        for (key, keys) in self.list_evacuable_keys() {
+            let port = get_udp_port(self.backends[key].class);
+            let Some(port) = port.filter(|port| ports.contains(port)) else { continue };
+            if self.request_reassignable_version(key) && keys.clients.iter().all(|&it| can_move(it))
+            {
+                weights.entry(port).and_modify(|it| *it += keys.clients.len() + TUNNEL_WEIGHT);
+            } else {
+                weights.remove(&port);
+            }
+        }
+        let mut total_weight = 0;
+        weights.retain(|_, &mut weight| {
+            let has_space = total_weight == 0 || total_weight + weight <= max_client_count;
+            total_weight += if has_space { weight } else { 0 };
+            has_space
+        });
+        weights.into_keys().collect()
+    }
+
+    /// Like [`Self::select_batch`], for the tunnels of a result of [`Self::select_ports`].
+    pub fn select_flow_batch(&mut self, ports: &BTreeSet<u16>) -> BatchSelection {
+        let keys = self.list_evacuable_keys().into_iter().map(|(key, _)| key);
+        let has_port = |key: &ServiceKey| {
+            get_udp_port(self.backends[*key].class).is_some_and(|port| ports.contains(&port))
+        };
+        let keys = keys.filter(has_port).collect();
+        self.close_selected_links(keys)
     }
 
     /// Gives each selected backend to `export_backend`, and forgets it if that succeeds. The driver
@@ -148,18 +188,40 @@ impl<L: Copy> WorkerCore<L> {
         GatewayProcess { boot_id: self.settings.boot_id, incarnation: self.map.incarnation }
     }
 
+    /// Returns whether the tunnel of `key` can move. If not, its holder is asked for the version.
+    fn request_reassignable_version(&mut self, key: ServiceKey) -> bool {
+        let upstream = &mut self.backends[key].upstream;
+        let is_reassignable = upstream.is_reassignable();
+        if !is_reassignable {
+            upstream.request_latest_version();
+            self.mark_dirty(key);
+        }
+        is_reassignable
+    }
+
+    fn close_selected_links(&mut self, keys: Vec<ServiceKey>) -> BatchSelection {
+        for &key in &keys {
+            self.backends[key].upstream.close_links(self.now);
+            self.mark_dirty(key);
+            self.run_upstream_actions(key);
+        }
+        BatchSelection(keys)
+    }
+
     /// An idle tunnel has nothing to lose, and stays behind.
     fn list_evacuable_keys(&self) -> Vec<(ServiceKey, BackendKeys)> {
         let is_evacuable = |(key, keys): &(ServiceKey, BackendKeys)| {
-            let backend = &self.backends[*key];
-            backend.class == BackendClass::Tcp
-                && !(keys.clients.is_empty()
-                    && backend.upstream.tunnel().is_none_or(Tunnel::is_idle))
+            let tunnel = self.backends[*key].upstream.tunnel();
+            !(keys.clients.is_empty() && tunnel.is_none_or(Tunnel::is_idle))
         };
         self.list_transferable_keys().into_iter().filter(is_evacuable).collect()
     }
 }
 
 fn is_movable(scheme: Scheme) -> bool {
-    BackendClass::new(scheme, 0) == BackendClass::Tcp
+    BackendClass::new(scheme, 0).is_transferable()
+}
+
+fn get_udp_port(class: BackendClass) -> Option<u16> {
+    if let BackendClass::Udp(port) = class { Some(port) } else { None }
 }

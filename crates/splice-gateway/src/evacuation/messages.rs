@@ -74,11 +74,13 @@ pub(super) enum Record {
     Tunnel(ServiceId, ByteBuf),
     /// The `ConnectionState` of a connection without a tunnel.
     Connection(ByteBuf),
+    /// A `FlowExport` of this public port, without links.
+    UdpFlows(u16, ByteBuf),
 }
 
 impl Record {
     pub(super) fn get_state(&self) -> &[u8] {
-        let (Self::Tunnel(_, state) | Self::Connection(state)) = self;
+        let (Self::Tunnel(_, state) | Self::Connection(state) | Self::UdpFlows(_, state)) = self;
         state
     }
 }

@@ -4,6 +4,7 @@
 //! `splice_gateway_core::evacuation`, and whatever needs a capability is in the [`helper`] process.
 
 mod activity;
+mod flows;
 mod helper;
 mod messages;
 mod options;

@@ -1,9 +1,17 @@
 //! A worker's part in an evacuation, on both sides. It never stops for the other machine.
 
-use std::{collections::BTreeMap, net::IpAddr, os::fd::OwnedFd, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    os::fd::OwnedFd,
+    sync::Arc,
+    time::Instant,
+};
 
 use anyhow::{Context, Result};
-use splice_gateway_core::{BudgetReservation, EvacuationSurvey, Service};
+use splice_gateway_core::{
+    BackendState, BudgetReservation, EvacuationSurvey, Service, udp::select_worker,
+};
 use splice_io::Ring;
 use splice_proto::settings::Settings;
 use tokio::sync::oneshot;
@@ -13,7 +21,10 @@ use crate::{
     data_path::DataPath,
     descriptors::{ExportedDescriptors, ImportedDescriptors},
     tcp::{self, Connection, ConnectionState},
-    upgrade::{encode_tunnel, messages::TunnelState},
+    upgrade::{
+        encode_tunnel,
+        messages::{FlowExport, TunnelState},
+    },
     worker::{Message, Worker},
 };
 
@@ -31,16 +42,20 @@ pub(super) struct Batch {
 pub(super) struct Entry {
     pub(super) record: Record,
     /// For a tunnel. The service stays valid if it is deleted.
-    tunnel: Option<(Arc<Service>, BudgetReservation)>,
+    pub(super) tunnel: Option<(Arc<Service>, BudgetReservation)>,
     pub(super) socket_count: usize,
+    /// What the operator is told has moved.
+    pub(super) connection_count: usize,
 }
 
 /// What the workers have.
 #[derive(Default)]
 pub(super) struct Survey {
     pub(super) core: EvacuationSurvey,
-    /// The routed TCP clients of each public address.
+    /// The routed TCP clients and the open UDP flows of each public address.
     pub(super) client_counts: BTreeMap<IpAddr, usize>,
+    /// The open UDP flows of each public address that has any flow.
+    pub(super) flow_counts: BTreeMap<SocketAddr, usize>,
 }
 
 pub(super) async fn run_survey(data_path: &DataPath) -> Survey {
@@ -51,9 +66,13 @@ pub(super) async fn run_survey(data_path: &DataPath) -> Survey {
             for ip in worker.tcp.clients.iter_public_ips() {
                 *survey.client_counts.entry(ip).or_default() += 1;
             }
+            survey.flow_counts.append(&mut worker.udp.flows.count_open_flows());
             survey
         })
         .await;
+    }
+    for (address, count) in survey.flow_counts.iter().filter(|(_, count)| **count > 0) {
+        *survey.client_counts.entry(address.ip()).or_default() += count;
     }
     survey
 }
@@ -75,19 +94,31 @@ impl Batch {
     pub(super) async fn give_to_workers(self, data_path: &DataPath) {
         let sockets = Arc::into_inner(self.sockets).expect("each call of the helper has ended");
         let (mut sockets, mut imports) = (sockets.into_iter(), Vec::new());
-        for Entry { record, tunnel, socket_count } in self.entries {
+        for Entry { record, tunnel, socket_count, .. } in self.entries {
             let mut descriptors =
                 ImportedDescriptors(sockets.by_ref().take(socket_count).map(Some).collect());
             match (record, tunnel) {
                 (Record::Tunnel(_, state), Some((service, reservation))) => {
                     let lease = service.assign_worker();
-                    imports.push(run_task(data_path, lease.worker_index, move |worker| {
-                        drop(reservation);
-                        let result = worker.import_tunnel(&lease.service, &state, descriptors);
-                        worker.core.refresh_imported_backends(&lease.service);
-                        worker.run_actions();
-                        log_import_error(result);
-                    }));
+                    imports.push(run_task(
+                        data_path,
+                        lease.worker_index,
+                        Box::new(move |worker: &mut Worker| {
+                            drop(reservation);
+                            let result = worker.import_tunnel(&lease.service, &state, descriptors);
+                            worker.core.refresh_imported_backends(&lease.service);
+                            worker.run_actions();
+                            log_import_error(result);
+                        }) as Task,
+                    ));
+                }
+                (Record::UdpFlows(port, state), tunnel) => {
+                    let index = select_worker(port, data_path.mailboxes.get_worker_count());
+                    let task: Task = Box::new(move |worker| {
+                        let service = tunnel.map(|(service, _reservation)| service);
+                        log_import_error(worker.resume_flows(port, service, &state));
+                    });
+                    imports.push(run_task(data_path, index, task));
                 }
                 (Record::Tunnel(..), None) => unreachable!("each tunnel's entry has its service"),
                 (Record::Connection(state), _) => log_import_error(
@@ -99,6 +130,10 @@ impl Batch {
         futures_util::future::join_all(imports).await;
     }
 
+    pub(super) fn count_connections(&self) -> usize {
+        self.entries.iter().map(|entry| entry.connection_count).sum()
+    }
+
     /// Copies the descriptors, because the worker then drops its own.
     fn add_entry(
         &mut self,
@@ -108,7 +143,8 @@ impl Batch {
     ) -> Result<()> {
         let sockets = descriptors.0.iter().map(|descriptor| descriptor.try_clone_to_owned());
         let sockets = sockets.collect::<Result<Vec<_>, _>>().context("cannot copy a descriptor")?;
-        self.entries.push(Entry { record, tunnel, socket_count: sockets.len() });
+        let socket_count = sockets.len();
+        self.entries.push(Entry { record, tunnel, socket_count, connection_count: socket_count });
         Arc::get_mut(&mut self.sockets).expect("the batch is not shared yet").extend(sockets);
         Ok(())
     }
@@ -127,17 +163,26 @@ impl Entry {
         socket_count: usize,
         data_path: &DataPath,
     ) -> Result<Self> {
+        let reserve_tunnel = |backend: BackendState| -> Result<_> {
+            let reservation = backend.reserve_budget(&data_path.settings.tunnel, Instant::now())?;
+            let (service, id) = (backend.find_service(&data_path.directory), backend.service_id);
+            Ok((
+                service.with_context(|| format!("its route of service {id} is stale"))?,
+                reservation,
+            ))
+        };
+        let mut connection_count = socket_count;
         let tunnel = match &record {
-            Record::Tunnel(id, state) => {
+            Record::Tunnel(_, state) => {
                 let state: TunnelState =
                     postcard::from_bytes_exact(state).context("a tunnel is malformed")?;
-                let reservation =
-                    state.backend.reserve_budget(&data_path.settings.tunnel, Instant::now())?;
-                let service = state.backend.find_service(&data_path.directory);
-                Some((
-                    service.with_context(|| format!("its route of service {id} is stale"))?,
-                    reservation,
-                ))
+                Some(reserve_tunnel(state.backend)?)
+            }
+            Record::UdpFlows(_, state) => {
+                let export: FlowExport =
+                    postcard::from_bytes_exact(state).context("UDP flows are malformed")?;
+                connection_count = export.count_open_flows();
+                export.tunnel.map(|(backend, _)| reserve_tunnel(backend)).transpose()?
             }
             Record::Connection(state) => {
                 postcard::from_bytes_exact::<ConnectionState>(state)
@@ -145,7 +190,7 @@ impl Entry {
                 None
             }
         };
-        Ok(Self { record, tunnel, socket_count })
+        Ok(Self { record, tunnel, socket_count, connection_count })
     }
 }
 
@@ -188,7 +233,7 @@ impl Worker {
 }
 
 /// Sends `task` at once. The result never arrives if the process stops first.
-fn run_task<T: Send + 'static, F: FnOnce(&mut Worker) -> T + Send + 'static>(
+pub(super) fn run_task<T: Send + 'static, F: FnOnce(&mut Worker) -> T + Send + 'static>(
     data_path: &DataPath,
     worker_index: usize,
     task: F,
@@ -204,7 +249,7 @@ fn run_task<T: Send + 'static, F: FnOnce(&mut Worker) -> T + Send + 'static>(
     }
 }
 
-fn log_export_error(error: anyhow::Error) {
+pub(super) fn log_export_error(error: anyhow::Error) {
     tracing::warn!(error = format!("{error:#}"), "connections wait for a later batch");
 }
 

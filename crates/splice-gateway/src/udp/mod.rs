@@ -1,5 +1,6 @@
 //! The driver of `udp://` listeners: their sockets, around the core's `FlowTable`.
 
+mod diversion;
 mod output;
 mod socket;
 mod transfer;
@@ -24,7 +25,10 @@ use splice_io::udp::ReceiveBatch;
 use splice_proto::{listen::to_wildcard, tunnel::Event};
 
 use self::output::Output;
-pub(crate) use self::socket::{Listener, UdpResources};
+pub(crate) use self::{
+    diversion::Diversion,
+    socket::{Listener, UdpResources},
+};
 use crate::{
     leg::{Core, Leg},
     metrics::Metrics,
@@ -44,6 +48,8 @@ pub(crate) struct UdpDriver {
     /// Allocated for the first datagram.
     batch: Option<ReceiveBatch>,
     output: Output,
+    /// By the public ports that an evacuation has taken.
+    diversions: FxHashMap<u16, Diversion>,
     received_count: u64,
     sent_count: u64,
 }
@@ -58,6 +64,7 @@ impl UdpDriver {
             readable_keys: VecDeque::new(),
             batch: None,
             output: Output::default(),
+            diversions: FxHashMap::default(),
             received_count: 0,
             sent_count: 0,
         }
@@ -125,12 +132,16 @@ impl UdpDriver {
     /// Returns whether more datagrams may be queued.
     fn read_socket(&mut self, listener: &Listener, core: &mut Core) -> bool {
         let batch = self.batch.get_or_insert_default();
+        let diversion = self.diversions.get(&listener.address.port());
         (0..MAX_BATCH_COUNT).all(|_| {
             let has_more = listener.socket.receive_batch(batch);
             for (metadata, data) in batch.iter_datagrams() {
                 let mut public_address = listener.address;
                 public_address.set_ip(metadata.dst_ip.unwrap_or(public_address.ip()));
                 let path = FlowPath { client_address: metadata.addr, public_address };
+                if diversion.is_some_and(|it| it.divert_datagram(path, data)) {
+                    continue;
+                }
                 self.flows.handle_datagram(path, data, core);
                 self.received_count += 1;
             }

@@ -116,10 +116,16 @@ pub(crate) struct TunnelState {
 
 /// UDP flows of one public port.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FlowExport {
+pub(crate) struct FlowExport {
     /// The tunnel whose clients they are. Ended flows have none.
-    pub(super) tunnel: Option<(BackendState, Vec<LinkState>)>,
-    pub(super) flows: Vec<FlowState>,
+    pub(crate) tunnel: Option<(BackendState, Vec<LinkState>)>,
+    pub(crate) flows: Vec<FlowState>,
+}
+
+impl FlowExport {
+    pub(crate) fn count_open_flows(&self) -> usize {
+        if self.tunnel.is_some() { self.flows.len() } else { 0 }
+    }
 }
 
 /// From a predecessor, after the commit.

@@ -1,9 +1,10 @@
 //! A worker's UDP flows in an upgrade. They go to the successor's worker of their port.
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use splice_gateway_core::{BackendKeys, BackendState, Directory};
+use splice_gateway_core::{BackendKeys, BackendState, Service};
+use splice_proto::id::ServiceId;
 
 use super::{
     channel::Channel,
@@ -42,21 +43,22 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) fn import_flows(
+    pub(crate) fn import_flows(
         &mut self,
         port: u16,
-        directory: &Directory,
+        find_service: impl FnOnce(ServiceId) -> Option<Arc<Service>>,
         state: &[u8],
         mut descriptors: ImportedDescriptors,
     ) -> Result<()> {
         let (FlowExport { tunnel, flows }, now) =
             (postcard::from_bytes_exact(state)?, Instant::now());
         self.core.start_turn(now);
+        self.udp.flows.remove_superseded_flows(&flows, &mut self.core);
         let Some((mut backend, links)) = tunnel else {
             flows.into_iter().for_each(|flow| self.udp.flows.import_flow(flow, None, now));
             return Ok(());
         };
-        let service = (directory.get_service(backend.service_id))
+        let service = find_service(backend.service_id)
             .with_context(|| format!("the map has no service {}", backend.service_id))?;
         backend.udp_port = Some(port);
         let keys = self.core.import_backend(&service, backend, Leg::Udp)?;

@@ -90,8 +90,10 @@ impl Worker {
                         error.or_else(|| self.import_tunnel(&service, &state, descriptors).err());
                 }
                 Import::UdpFlows { port, directory, state, descriptors } => {
-                    error = error
-                        .or_else(|| self.import_flows(port, &directory, &state, descriptors).err());
+                    let find_service = |id| directory.get_service(id);
+                    error = error.or_else(|| {
+                        self.import_flows(port, find_service, &state, descriptors).err()
+                    });
                 }
                 Import::Report(reply) => _ = reply.send(error.take().map_or(Ok(()), Err)),
                 Import::Commit => return true,

@@ -50,8 +50,9 @@ pub(super) async fn move_batch(
     };
     if let Err(error) = result {
         helper.resume_sockets(steering, sockets, vec![true; batch.sockets.len()]).await;
-        link.release_flows(Route::Local);
+        // A datagram that preceded its flow's import would begin another flow.
         batch.give_to_workers(data_path).await;
+        link.release_flows(Route::Local);
         is_undecided.set(false);
         return Outcome::Aborted(error);
     }

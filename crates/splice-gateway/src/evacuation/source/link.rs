@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    convert::Infallible,
     os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
@@ -32,6 +33,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(100);
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(500);
 /// The target may wait for its map and its helper first.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_DIVERTED_FRAME_COUNT: usize = 1024;
 const MAX_MESSAGE_FRAME_COUNT: usize = 64;
 /// Frames are dropped while this many messages wait for the socket.
 const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
@@ -44,6 +46,8 @@ pub(super) struct Link {
     outbox: RefCell<Option<mpsc::UnboundedSender<SourceMessage>>>,
     queued_message_count: Cell<usize>,
     inbox: (mpsc::UnboundedSender<TargetMessage>, Mutex<mpsc::UnboundedReceiver<TargetMessage>>),
+    /// What workers have read from the socket of an exported UDP port.
+    pub(super) diverted_frames: (mpsc::Sender<Vec<u8>>, Mutex<mpsc::Receiver<Vec<u8>>>),
     last_input_time: Cell<Instant>,
     /// Another `Hello` would open the evacuation again.
     is_closed: Cell<bool>,
@@ -60,7 +64,9 @@ pub(super) async fn check_target(plan: &Plan, resources: &Resources) -> Result<W
 impl Link {
     pub(super) fn new(steering: Arc<Steering>, router: Router) -> Self {
         let ((sender, receiver), now) = (mpsc::unbounded_channel(), Instant::now());
+        let (frame_sender, frame_receiver) = mpsc::channel(MAX_DIVERTED_FRAME_COUNT);
         Self {
+            diverted_frames: (frame_sender, frame_receiver.into()),
             steering,
             router: router.into(),
             outbox: RefCell::default(),
@@ -117,19 +123,18 @@ impl Link {
                     break;
                 };
                 let Some(frame) = reassembler.reassemble_frame(frame) else { continue };
-                match self.router.borrow_mut().route_frame(&frame, is_target_silent) {
-                    Some(Route::Local) => inject_frame(&self.steering, &frame),
-                    Some(Route::Target) => frames.push(ByteBuf::from(frame.into_owned())),
-                    None => {}
-                }
+                frames.extend(self.route_frame(&frame, is_target_silent));
             }
-            if !frames.is_empty() {
-                self.last_frame_time.set(Instant::now());
-                if self.queued_message_count.get() < MAX_QUEUED_MESSAGE_COUNT {
-                    self.send_message(SourceMessage::Packets(frames));
-                }
-            }
+            self.forward_frames(frames);
             yield_now().await;
+        }
+    }
+
+    pub(super) async fn route_diverted_frames(&self) -> Infallible {
+        let mut frames = self.diverted_frames.1.lock().await;
+        loop {
+            let frame = frames.recv().await.expect("`self` has a sender");
+            self.forward_frames(Vec::from_iter(self.route_frame(&frame, self.is_target_silent())));
         }
     }
 
@@ -177,6 +182,24 @@ impl Link {
         }
     }
 
+    /// Returns `frame` if it goes to the target.
+    fn route_frame(&self, frame: &[u8], is_target_silent: bool) -> Option<ByteBuf> {
+        match self.router.borrow_mut().route_frame(frame, is_target_silent)? {
+            Route::Local => inject_frame(&self.steering, frame),
+            Route::Target => return Some(ByteBuf::from(frame)),
+        }
+        None
+    }
+
+    fn forward_frames(&self, frames: Vec<ByteBuf>) {
+        if !frames.is_empty() {
+            self.last_frame_time.set(Instant::now());
+            if self.queued_message_count.get() < MAX_QUEUED_MESSAGE_COUNT {
+                self.send_message(SourceMessage::Packets(frames));
+            }
+        }
+    }
+
     fn send_message(&self, message: SourceMessage) {
         if self.outbox.borrow().as_ref().is_some_and(|outbox| outbox.send(message).is_ok()) {
             self.queued_message_count.update(|count| count + 1);
@@ -214,7 +237,7 @@ impl Link {
                 self.send_message(SourceMessage::Ping);
             }
         };
-        let Err(error): Result<std::convert::Infallible> = tokio::select! {
+        let Err(error): Result<Infallible> = tokio::select! {
             result = send_messages => result,
             result = receive_messages => result,
             result = send_pings => result,

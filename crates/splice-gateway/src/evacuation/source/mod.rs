@@ -3,6 +3,7 @@
 mod batches;
 mod blockers;
 mod datagrams;
+mod flows;
 mod link;
 mod router;
 mod run;

@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,6 +19,7 @@ use super::{
     batches::{Outcome, move_batch},
     blockers::{describe_unconfirmed_services, list_unmovable_connections},
     datagrams::create_classifier,
+    flows::{record_local_ports, take_flow_batch},
     link::Link,
     router::Router,
 };
@@ -81,6 +83,7 @@ pub(super) async fn run_evacuation(
         let error = tokio::select! {
             error = run.link.maintain_connection(plan, resources) => error,
             Err(error) = run.link.route_frames() => error,
+            never = run.link.route_diverted_frames() => match never {},
         };
         // Such a batch times out, and resumes here.
         run.wait_while(|| is_batch_undecided.get()).await;
@@ -108,8 +111,9 @@ impl Run<'_> {
         let can_abandon = || !self.link.router.borrow().is_forwarding;
         if can_abandon() {
             // A client that has arrived since the first check is found here: later ones are steered.
-            let blockers =
-                list_unmovable_connections(&run_survey(data_path).await, &ips, self.resources);
+            let survey = run_survey(data_path).await;
+            record_local_ports(&survey, &ips, &self.link);
+            let blockers = list_unmovable_connections(&survey, &ips, self.resources);
             ensure!(blockers.is_empty(), "{}", blockers.join("; "));
         }
         let (mut worker_indexes, mut empty_since) = (Vec::new(), None);
@@ -125,15 +129,13 @@ impl Run<'_> {
                 obstacle
             } else if let Some(index) = worker_indexes.pop() {
                 is_batch_undecided.set(true);
-                let batch =
-                    Batch::take_from_worker(data_path, index, ips.clone(), BATCH_CLIENT_COUNT)
-                        .await;
+                let batch = self.take_batch(index, &ips).await;
                 if batch.entries.is_empty() {
                     is_batch_undecided.set(false);
                     continue;
                 }
                 worker_indexes.insert(0, index);
-                let connection_count = batch.sockets.len() as u64;
+                let connection_count = batch.count_connections() as u64;
                 match move_batch(batch, source, &self.link, self.resources, is_batch_undecided)
                     .await
                 {
@@ -164,6 +166,17 @@ impl Run<'_> {
         }
     }
 
+    /// Returns an empty batch if nothing of the worker at `index` can move now.
+    async fn take_batch(&self, index: usize, ips: &Arc<[IpAddr]>) -> Batch {
+        let data_path = &self.resources.data_path;
+        match take_flow_batch(data_path, index, ips.clone(), BATCH_CLIENT_COUNT, &self.link).await {
+            Some(batch) => batch,
+            None => {
+                Batch::take_from_worker(data_path, index, ips.clone(), BATCH_CLIENT_COUNT).await
+            }
+        }
+    }
+
     /// Returns what is left on this machine. After `None`, each new connection goes to the target.
     async fn describe_remainder(
         &self,
@@ -179,11 +192,12 @@ impl Run<'_> {
             // Handshakes alone would never lead to a commit under a steady arrival of new ones.
             self.link.router.borrow_mut().is_forwarding = true;
         }
-        if client_count > 0 || tunnel_count > 0 {
+        let port_count = record_local_ports(&survey, &ips, &self.link);
+        if client_count > 0 || tunnel_count > 0 || port_count > 0 {
             let causes = String::from_iter(blockers.iter().map(|blocker| format!("; {blocker}")));
             *empty_since = None;
             return Ok(Some(format!(
-                "{client_count} connections and {tunnel_count} tunnels{causes}"
+                "{client_count} connections, {port_count} UDP ports and {tunnel_count} tunnels{causes}"
             )));
         }
         self.link.router.borrow_mut().can_accept_locally = false;

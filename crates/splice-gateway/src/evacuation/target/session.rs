@@ -207,7 +207,7 @@ impl Session {
                 tracing::error!(%error, flow = ?record.get_flow(), "cannot restore a connection's output");
             }
         }
-        self.connection_count += socket_records.len();
+        self.connection_count += batch.count_connections();
         batch.give_to_workers(data_path).await;
     }
 
