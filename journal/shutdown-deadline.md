@@ -49,6 +49,7 @@ version 4 must replay.
 | Keep 25 s, and start 8 first and the rest a little later. | Starts that wait 20 s must begin within 4 s. No competing start has ended by then, so nothing tells the two kinds apart. |
 | Use the target host's CPU load to tell them apart. | It does not show a disk or a lock, and it is one more guess. |
 | Send SIGTERM once three attempts have failed. | SIGTERM forces the move, which closes the streams of a service that is only busy for a minute. |
+| Send SIGTERM after 10 s without a quorum. | This was the first choice. An outage of control over 90 s then lost every unreplicated service of the host, with 510 s of the timeout unused. |
 | Have the scheduler refuse a blocked move after 10 s. | A move knows only how long it has been queued. One restart of a target's agent would end every move that had waited for a budget. |
 | Put the deadline in heartbeats. | A supervised instance sends none, and a new leader would lack it. |
 | Store `InstanceRole` in each instance. | The route and the replication record already name those instances. A second copy could disagree, and older snapshots would need it derived anyway. |
@@ -58,7 +59,7 @@ took 1.2 s of one lock all moved with it, which 25 s could not have covered. Wit
 
 ## Costs
 
-- A service that refuses every move holds a reboot up for 555 s before it is forced.
+- A service that refuses every move, or control without a quorum, holds a reboot up for 555 s before it is forced.
 - If no other host is available, a shutdown takes 90 s instead of 25 s. A cluster with one host stops at once.
 - With a timeout under 30 s, as in programs of release 0.4.0, a SIGTERM from outside leaves no retry after a hung start, and starts all targets
   after 2 s. Release 0.4.0 saved a fast program from a hung start, and part of an overload. `--stop-instances` avoids both.

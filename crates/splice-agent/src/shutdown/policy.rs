@@ -72,9 +72,7 @@ impl Deadlines {
             _ if elapsed >= self.terminate => Action::Terminate,
             Answer::State(Replaceable) => Action::Terminate,
             Answer::Unsupported => Action::TerminateInTurn,
-            Answer::Missing | Answer::State(Holding | Blocked { .. } | StartsFail)
-                if answer_age >= STALL_TIMEOUT =>
-            {
+            Answer::State(Holding | Blocked { .. } | StartsFail) if answer_age >= STALL_TIMEOUT => {
                 Action::Terminate
             }
             Answer::State(Holding) => Action::Report,
@@ -97,12 +95,13 @@ mod tests {
     }
 
     #[test]
-    fn moving_holder_gets_signals_only_near_the_deadline() {
-        let answer = Answer::State(ShutdownState::Moving);
-        for (timeout_s, expected) in [(600, [555, 585]), (8, [4, 6])] {
-            let times_s = [Action::Terminate, Action::Stop]
-                .map(|action| find_action_time_s(timeout_s, answer, action));
-            assert_eq!(times_s, expected.map(Some));
+    fn holder_that_moves_or_waits_for_control_gets_signals_only_near_the_deadline() {
+        for answer in [Answer::State(ShutdownState::Moving), Answer::Missing] {
+            for (timeout_s, expected) in [(600, [555, 585]), (8, [4, 6])] {
+                let times_s = [Action::Terminate, Action::Stop]
+                    .map(|action| find_action_time_s(timeout_s, answer, action));
+                assert_eq!(times_s, expected.map(Some));
+            }
         }
     }
 
@@ -118,7 +117,7 @@ mod tests {
     #[test]
     fn holder_that_nothing_can_move_gets_sigterm_after_the_stall_timeout() {
         let states = [ShutdownState::Blocked { attempt_count: 0 }, ShutdownState::StartsFail];
-        for answer in states.map(Answer::State).into_iter().chain([Answer::Missing]) {
+        for answer in states.map(Answer::State) {
             assert_eq!(find_action_time_s(600, answer, Action::Terminate), Some(10));
         }
     }
