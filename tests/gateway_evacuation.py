@@ -6,7 +6,9 @@ import os
 import re
 import signal
 import subprocess
-from collections.abc import AsyncIterator, Iterator, Sequence
+import threading
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -99,6 +101,23 @@ def run_evacuation_lab(directory: Path, *options: str) -> Iterator[EvacuationLab
             for helper in machines.helpers:
                 helper.kill()
                 helper.wait()
+
+
+@contextlib.contextmanager
+def repeat_in_thread(action: Callable[[], object], interval_s: float) -> Iterator[None]:
+    is_stopped = threading.Event()
+
+    def repeat_action() -> None:
+        while not is_stopped.wait(interval_s):
+            action()
+
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(repeat_action)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        result.result()
 
 
 @dataclass

@@ -6,11 +6,9 @@ import os
 import signal
 import socket
 import subprocess
-import threading
 import time
 import zlib
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -19,6 +17,7 @@ from cluster import PREVIOUS_BINARY, Node, is_process_running, wait_until
 from gateway_evacuation import (
     REPLY_TIMEOUT_S,
     EvacuationLab,
+    repeat_in_thread,
     run_evacuation_lab,
     run_load,
     wrap_command,
@@ -52,23 +51,6 @@ def expect_refusal(machines: EvacuationLab, *options: str) -> str:
     result = machines.lab.run_command("gateway", "evacuate", "gateway-1", *options, check=False)
     assert result.returncode == 1, result.stdout
     return result.stderr
-
-
-@contextlib.contextmanager
-def repeat_in_thread(action: Callable[[], object], interval_s: float) -> Iterator[None]:
-    is_stopped = threading.Event()
-
-    def repeat_action() -> None:
-        while not is_stopped.wait(interval_s):
-            action()
-
-    with ThreadPoolExecutor() as executor:
-        result = executor.submit(repeat_action)
-        try:
-            yield
-        finally:
-            is_stopped.set()
-        result.result()
 
 
 @contextlib.contextmanager

@@ -50,9 +50,19 @@ class Player:
         )
 
     def check_reply(self, request: bytes) -> Reply:
+        reply = self.receive_next_reply()
+        assert reply.request == request
+        return reply
+
+    def check_replies(self, requests: list[bytes]) -> None:
+        for request in requests:
+            self.check_reply(request)
+
+    def receive_next_reply(self) -> Reply:
+        """Return a reply, which must continue the sequence and the checksum of this flow."""
         reply = self.receive_reply()
-        self.sequence, self.checksum = self.sequence + 1, zlib.crc32(request, self.checksum)
-        assert (reply.sequence, reply.request) == (self.sequence, request)
+        self.sequence, self.checksum = self.sequence + 1, zlib.crc32(reply.request, self.checksum)
+        assert reply.sequence == self.sequence
         assert reply.checksum == self.checksum
         self.pids.add(reply.pid)
         return reply
@@ -77,16 +87,24 @@ class Player:
             for request in requests:
                 self.socket.send(request)
                 time.sleep(0.001)
-            for request in requests:
-                self.check_reply(request)
+            self.check_replies(requests)
+
+
+class ReroutedPlayer(Player):
+    """A flow whose route changes, so that a datagram may overtake those on the previous route."""
+
+    def check_replies(self, requests: list[bytes]) -> None:
+        assert sorted(self.receive_next_reply().request for _ in requests) == sorted(requests)
 
 
 @contextlib.contextmanager
-def run_players(addresses: Sequence[tuple[str, int]]) -> Iterator[list[Player]]:
+def run_players(
+    addresses: Sequence[tuple[str, int]], player_class: type[Player] = Player
+) -> Iterator[list[Player]]:
     """Keep one flow to each address busy. The context fails if any datagram is lost or repeated."""
     end = threading.Event()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(addresses)) as executor:
-        players = [stack.enter_context(Player(*address)) for address in addresses]
+        players = [stack.enter_context(player_class(*address)) for address in addresses]
         for player in players:
             player.exchange()
         results = [executor.submit(player.send_until, end) for player in players]

@@ -1,0 +1,58 @@
+"""Plain UDP flows in `splice gateway evacuate`. A ledger's replies show a new flow, and each lost
+or repeated datagram."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from gateway_evacuation import EvacuationLab, repeat_in_thread, run_evacuation_lab
+from udp_clients import Player, ReroutedPlayer, run_players
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[EvacuationLab]:
+    with run_evacuation_lab(tmp_path, "--hosts=2") as machines:
+        yield machines
+
+
+def test_flows_continue_through_evacuations_and_moves(machines: EvacuationLab) -> None:
+    def start_flow() -> None:
+        with lab.enter_namespace("clients-1"):
+            newcomers.append(stack.enter_context(Player(public_ip, ports[len(newcomers) % 3])))
+        newcomers[-1].exchange()
+
+    lab, (source, target) = machines.lab, machines.lab.gateways
+    public_ip, newcomers = source.public_ip, list[Player]()
+    ports = [lab.create_service(f"game-{index}", "udp")["udp"] for index in range(3)]
+    with contextlib.ExitStack() as stack:
+        fragmenting = stack.enter_context(Player(public_ip, ports[0]))
+        with (
+            run_players([(public_ip, port) for port in ports] * 2, ReroutedPlayer),
+            repeat_in_thread(lambda: fragmenting.exchange(os.urandom(16_000)), 0.002),
+            repeat_in_thread(start_flow, 0.02),
+            repeat_in_thread(lambda: lab.run_command("move", "game-0"), 0.2),
+        ):
+            for _ in range(2):
+                evacuation = lab.run_json("gateway", "evacuate", source.name)
+                assert evacuation["moved_connection_count"] >= 6
+                source.kill()
+                machines.start_gateway(source)
+                source, target = target, source
+        for player in newcomers:
+            player.exchange()
+
+
+def test_ended_flow_never_reaches_the_next_owner_of_its_port(machines: EvacuationLab) -> None:
+    lab, source = machines.lab, machines.lab.gateways[0]
+    port = lab.create_service("first", "udp")["udp"]
+    with Player(source.public_ip, port) as former, Player(source.public_ip, port) as current:
+        former.exchange()
+        lab.run_command("service", "delete", "first")
+        lab.create_ledger("second", f"udp://0.0.0.0:{port}")
+        lab.run_command("gateway", "evacuate", source.name)
+        source.kill()
+        former.socket.send(b"late")
+        assert current.exchange().total == 1
