@@ -38,6 +38,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Moving a process image to a patched host](image-patched-hosts.md)
 - [A moved file keeps its device and inode numbers](image-inode-numbers.md)
 - [One thread traces a forwarded server for all its life](image-call-tracing.md)
+- [A ptrace stop must not end a blocking call](image-blocking-calls.md)
 - [Watches, named sockets, direct I/O and System V IPC in an image](image-ipc.md)
 
 ## Gateways

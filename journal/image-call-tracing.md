@@ -36,7 +36,7 @@ so reported calls wait only while the program is stopped anyway.
 |---|---|
 | The kernel no longer discards ignored signals, so `SIGCHLD` ends an `epoll_wait` with `EINTR`. | The tracer restarts the call. With a timeout it cannot, as at any stop. |
 | An ignored signal turns a sleep or a `poll` into `restart_syscall`, whose original number is gone. The next move ended it: `sleep(20)` returned 17. | The tracer records the number at the signal's stop. It records no time, because a stale record would end a sleep early. |
-| An ignored signal ends a blocking call that has made progress: a `write` of 1 MiB to a pipe returned 65,536. It also restarts `SO_RCVTIMEO`: 1 s became 7 s. | Open. The tracer would have to continue the call with the rest, through handlers and moves. |
+| An ignored signal ends a blocking call that has made progress: a `write` of 1 MiB to a pipe returned 65,536. It also restarts `SO_RCVTIMEO`: 1 s became 7 s. | The tracer [completes the call](image-blocking-calls.md). |
 | A thread that calls `execve` takes its leader's id, and no exit is reported for its own. The stop waited for that id, and 3 of 8 moves aborted. | The `execve` event discards what the stop knows about that process, including the dead leader's registers. |
 | A parent in `vfork` waits for a child that is stopped at its own first event. | A move's stop handles the events of all other threads while it waits. |
 | A parent learns of an exit only after the tracer. An image could have the zombie without the `SIGCHLD`. | The stop first consumes all pending events. |

@@ -66,7 +66,7 @@ def connect_to_new_server(cluster: Cluster, name: str, *options: str) -> Evaluat
 def test_signals_do_not_fail_file_calls(cluster: Cluster) -> None:
     with connect_to_new_server(cluster, "signals") as client:
         client.execute("signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])")
-        client.execute("signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)")
+        client.execute("signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)")
         assert client.evaluate("count_failed_calls()") == 0
         cluster.run_command("move", "signals")
         assert client.evaluate("count_failed_calls()") == 0
@@ -80,6 +80,15 @@ def test_ignored_signal_does_not_end_a_wait(cluster: Cluster) -> None:
         client.execute("poller = select.epoll(); poller.register(child.stdout, select.EPOLLIN)")
         events = "ctypes.create_string_buffer(12)"
         assert client.evaluate(f"libc.epoll_wait(poller.fileno(), {events}, 1, -1)") == 1
+
+
+def test_blocking_write_is_complete_after_an_ignored_signal_and_a_move(cluster: Cluster) -> None:
+    script = "import os, sys; sys.exit(os.write(1, bytes(1 << 20)) != 1 << 20)"
+    with connect_to_new_server(cluster, "write") as client:
+        client.execute(f"child = subprocess.Popen([sys.executable, '-c', {script!r}], stdout=-1)")
+        client.execute("select.select([child.stdout], [], []); child.send_signal(signal.SIGURG)")
+        cluster.run_command("move", "write")
+        assert client.evaluate("len(child.stdout.read()), child.wait()") == (1 << 20, 0)
 
 
 def test_job_control_stops_and_continues_a_child(cluster: Cluster) -> None:

@@ -57,8 +57,9 @@ pub(crate) fn run_target(
         input.wait_for_activation(&restorer.as_ref().expect("it has staged").skeleton)?;
         let mut restorer = restorer.take().expect("it has staged");
         restorer.descriptors.socket_files.commit();
+        let monitor = restorer.program.monitor.clone();
         remainder = Some((restorer.program, restorer.directory, restorer.files.temporary));
-        restorer.skeleton.resume_all()
+        restorer.skeleton.resume_all(&monitor)
     });
     events.send(result.map_or_else(
         |error| TargetEvent::Failed(convert_error(error)),
@@ -321,6 +322,10 @@ impl Restorer {
                 .is_some_and(|fd| self.descriptors.is_connected((state.pid, fd)))
             {
                 thread.registers.rax = 0;
+            }
+            if let Some(deadline_ns) = thread.socket_deadline_ns {
+                let deadline_ns = deadline_ns.saturating_sub(self.clocks.monotonic_ns);
+                self.program.monitor.continuations.lock().set_deadline_ns(*host_tid, deadline_ns);
             }
             if let Some(deadline_ns) = thread.call_deadline_ns {
                 calls.import_call(

@@ -19,7 +19,8 @@ use super::last_pid::write_last_pid;
 use super::memory::restore::LayoutRestorer;
 use super::process::{INIT_PID, Process};
 use super::process_state::{PROTECTION_KEYS, push_memory_bounds};
-use super::sys::ptrace::{deliver_signal, set_signal_mask};
+use super::seccomp::monitor::Monitor;
+use super::sys::ptrace::{deliver_signal, get_registers, set_signal_mask};
 use super::tracer::{Stop, Tracer};
 use super::transfer_socket::TransferSocket;
 use super::tree::{Lineage, TreeUpdate};
@@ -340,11 +341,13 @@ impl Skeleton {
     }
 
     /// Lets all threads run. The calling thread remains their tracer.
-    pub fn resume_all(self) -> Result<()> {
+    pub fn resume_all(self, monitor: &Monitor) -> Result<()> {
         let tids = self.processes.values().flat_map(|process| process.threads.values());
         // The first threads may already have ended a later one, or killed its process.
-        let results =
-            tids.rev().map(|tid| ptrace::cont(Pid::from_raw(*tid), None)).collect::<Vec<_>>();
+        let results = tids
+            .rev()
+            .map(|tid| monitor.resume_thread(*tid, get_registers(*tid)?))
+            .collect::<Vec<_>>();
         ensure!(results.iter().any(Result::is_ok), "the skeleton was killed before its activation");
         Ok(())
     }

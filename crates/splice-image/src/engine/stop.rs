@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::errno::Errno;
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 
@@ -14,6 +13,7 @@ use super::memory::mappings::find_vdso;
 use super::memory::ranges::Range;
 use super::process::{Fields, INIT_PID, Process, list_children};
 use super::program::ProgramState;
+use super::seccomp::monitor::Monitor;
 use super::supervisor::Supervisor;
 use super::sys::ptrace::{self as requests, Registers};
 use super::threads::interrupted::{InterruptedCalls, abort_restartable_sequence};
@@ -40,6 +40,8 @@ pub struct StoppedThread {
     pub signal_mask: u64,
     /// A time at which it was already blocked in the interrupted call.
     pub sleep_start_ns: Option<i64>,
+    /// The end of the timeout of a call that blocks on a socket, in the program's monotonic clock.
+    pub socket_deadline_ns: Option<i64>,
 }
 
 pub struct StoppedProcess {
@@ -56,6 +58,7 @@ pub struct StoppedTree {
     /// Parents precede their children.
     pub processes: Vec<StoppedProcess>,
     supervisor: Supervisor,
+    monitor: Arc<Monitor>,
 }
 
 pub struct Stopper<'a> {
@@ -74,7 +77,8 @@ impl Stopper<'_> {
         ensure!(!root.has_exited(), "the program has exited");
         let (supervisor, deadline) =
             (self.program.supervisor.clone(), Instant::now() + STOP_TIMEOUT);
-        let mut tree = StoppedTree { processes: Vec::new(), supervisor };
+        let monitor = self.program.monitor.clone();
+        let mut tree = StoppedTree { processes: Vec::new(), supervisor, monitor };
         // A parent stops first, because after a `vfork` it cannot stop until its child has run.
         let mut queue = VecDeque::from([(root.clone(), 0)]);
         loop {
@@ -171,14 +175,23 @@ impl Stopper<'_> {
         }
         let mut vdso_range = None;
         while let Some(host_tid) = self.wait_for_interrupt(stopped, &mut running, deadline)? {
+            let continuations = &self.program.monitor.continuations;
+            continuations.lock().restore_registers(host_tid)?;
             let registers = requests::get_registers(host_tid)?;
             let result = is_in_vdso(&stopped.process, &mut vdso_range, &registers);
             if result.as_ref().is_ok_and(|is_inside| !is_inside) {
                 let signal_mask = requests::get_signal_mask(host_tid)?;
                 let sleep_start_ns =
                     sleeps.get(&host_tid).and_then(|sleep| sleep.confirm(host_tid));
-                let thread = StoppedThread { host_tid, registers, signal_mask, sleep_start_ns };
-                stopped.threads.push(thread);
+                let socket_deadline_ns = (continuations.lock().get_deadline_ns(host_tid))
+                    .map(|time_ns| time_ns.saturating_add(self.clocks.monotonic_ns));
+                stopped.threads.push(StoppedThread {
+                    host_tid,
+                    registers,
+                    signal_mask,
+                    sleep_start_ns,
+                    socket_deadline_ns,
+                });
                 requests::set_signal_mask(host_tid, u64::MAX)?;
                 running.remove(&host_tid);
                 continue;
@@ -294,8 +307,8 @@ impl StoppedTree {
         }
         for thread in threads() {
             // A killed thread cannot be resumed.
-            if let Err(error) = ptrace::cont(Pid::from_raw(thread.host_tid), None)
-                && error != Errno::ESRCH
+            if let Err(error) = self.monitor.resume_thread(thread.host_tid, thread.registers)
+                && error.raw_os_error() != Some(libc::ESRCH)
             {
                 tracing::warn!("cannot resume thread {}: {error}", thread.host_tid);
             }

@@ -196,9 +196,8 @@ def case_timers() -> Case:
 
 def case_blocked_calls() -> Case:
     reader, writer = os.pipe()
-    poller, (receiver, sender) = select.epoll(), socket.socketpair()
+    poller = select.epoll()
     poller.register(reader, select.EPOLLIN)
-    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("2q", 1000, 0))
     buffer, word = ctypes.create_string_buffer(128), ctypes.c_int()
     timeout = (ctypes.c_long * 2)(1000, 0)
     # Python would hide EINTR, so these call the C library.
@@ -206,12 +205,10 @@ def case_blocked_calls() -> Case:
         start_thread(lambda: libc.epoll_wait(poller.fileno(), buffer, 1, -1)),
         start_thread(lambda: libc.poll((ctypes.c_int * 2)(reader, 1), 1, -1)),
         start_thread(lambda: libc.poll((ctypes.c_int * 2)(reader, 1), 1, 1_000_000)),
-        start_thread(lambda: libc.recv(receiver.fileno(), buffer, 1, 0)),
         start_thread(lambda: libc.syscall(202, ctypes.byref(word), 128, 0, timeout) + 1),
     ]
     yield
     os.write(writer, b"!")
-    sender.send(b"!")
     assert libc.syscall(202, ctypes.byref(word), 129, 1) == 1
     assert [join() for join in joins] == [1] * len(joins)
 

@@ -1,5 +1,6 @@
 //! Moves real processes between namespaces. As root, all tests also run as `nobody`.
 
+mod blocking_calls;
 mod busy;
 mod connections;
 mod host;
@@ -45,6 +46,10 @@ fn main() {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 
     let mut trials = build_trials![
+        blocking_calls::handler_ends_a_continued_call,
+        blocking_calls::random_bytes_are_complete_under_ignored_signals,
+        blocking_calls::socket_timeouts_end_under_ignored_signals,
+        blocking_calls::socket_timeouts_end_under_moves,
         busy::busy_program_survives_moves_and_aborts,
         busy::killed_program_ends_its_move,
         busy::killed_skeleton_leaves_the_source_unharmed,
@@ -67,6 +72,13 @@ fn main() {
         trials.push(build_trial(format!("{name}_during_move"), || {
             state::check_case_during_move(name)
         }));
+    }
+    for name in list_functions("blocked_") {
+        for (suffix, interruption) in blocking_calls::INTERRUPTIONS {
+            trials.push(build_trial(format!("{name}_survives_{suffix}"), move || {
+                blocking_calls::check_call(name, interruption)
+            }));
+        }
     }
     trials.extend(
         list_functions("refusal_").map(|name| build_trial(name, || state::check_refusal(name))),

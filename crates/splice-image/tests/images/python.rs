@@ -1,4 +1,4 @@
-//! A Python program that runs the cases of `cases.py`, `ipc_cases.py` and `refusals.py`.
+//! A Python program that runs the cases of the Python files in this directory.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ pub const SOURCE: &str = concat!(
     include_str!("cases.py"),
     include_str!("ipc_cases.py"),
     include_str!("refusals.py"),
+    include_str!("blocking_calls.py"),
     "serve(globals())"
 );
 pub const PORT: u16 = 7000;

@@ -17,9 +17,12 @@ use crate::engine::descriptors::inotify::WatchedPaths;
 use crate::engine::identities::{IDENTITY_CALLS, IdentityTable, translate_result};
 use crate::engine::program::Launch;
 use crate::engine::sys::ptrace::{
-    deliver_signal, get_registers, get_reported_call, listen_for_continuation, set_registers,
+    Registers, deliver_signal, get_registers, get_reported_call, listen_for_continuation,
+    set_registers,
 };
+use crate::engine::threads::continuation::{Continuations, is_signal_ignored};
 use crate::engine::threads::interrupted::{InterruptedCall, repeat_interrupted_call};
+use crate::engine::threads::remainder::may_have_remainder;
 use crate::engine::tracer::Stop;
 
 #[derive(Default)]
@@ -27,6 +30,7 @@ pub struct Monitor {
     pub launch: OnceLock<Launch>,
     pub observations: Mutex<Observations>,
     pub watched_paths: Mutex<WatchedPaths>,
+    pub continuations: Mutex<Continuations>,
     /// It is set before a restored program runs.
     pub identities: OnceLock<IdentityTable>,
     /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
@@ -39,19 +43,35 @@ impl Monitor {
     /// Lets the thread `tid` continue as it would without a tracer.
     pub fn handle_stop(&self, tid: i32, stop: Stop) {
         self.stopped_tids.lock().remove(&tid);
-        self.record_signaled_call(tid, stop);
         // A request fails only if the thread has been killed.
         let _ = match stop {
-            Stop::Exited => Ok(()),
-            Stop::Signal(signal) => forward_signal(tid, signal),
-            Stop::SystemCall => self.finish_call(tid),
+            Stop::Exited => {
+                self.remove_thread(tid);
+                Ok(())
+            }
+            Stop::Signal(signal) => self.forward_signal(tid, signal),
+            Stop::SystemCall => {
+                let result = self.continuations.lock().handle_call_stop(tid);
+                result.unwrap_or_else(|| self.finish_call(tid))
+            }
             Stop::Event { event: libc::PTRACE_EVENT_SECCOMP, .. } => self.start_call(tid),
-            Stop::Event { event: libc::PTRACE_EVENT_STOP, signal } if signal != libc::SIGTRAP => {
-                self.stopped_tids.lock().insert(tid);
-                listen_for_continuation(tid)
+            Stop::Event { event: libc::PTRACE_EVENT_STOP, signal } => self.end_stop(tid, signal),
+            // The caller takes the id of its leader, whose exit is not reported.
+            Stop::Event { event: libc::PTRACE_EVENT_EXEC, .. } => {
+                self.remove_thread(tid);
+                deliver_signal(tid, 0)
             }
             Stop::Event { .. } => deliver_signal(tid, 0),
         };
+    }
+
+    /// Resumes a thread that has stopped without a signal for the program, and has `registers`.
+    pub fn resume_thread(&self, tid: i32, registers: Registers) -> io::Result<()> {
+        // The program's own filter could forbid the calls that complete a transfer.
+        if self.observations.lock().has_own_filter {
+            return self.continuations.lock().end_call(tid, 0);
+        }
+        self.continuations.lock().resume_thread(tid, registers)
     }
 
     pub fn is_stopped_by_signal(&self, host_pid: i32) -> bool {
@@ -62,16 +82,41 @@ impl Monitor {
         self.signaled_calls.lock().remove(&tid)
     }
 
-    fn record_signaled_call(&self, tid: i32, stop: Stop) {
-        match stop {
-            Stop::Exited => _ = self.take_signaled_call(tid),
-            Stop::Signal(_) | Stop::Event { event: libc::PTRACE_EVENT_STOP, .. } => {
-                let call =
-                    get_registers(tid).ok().and_then(|it| InterruptedCall::from_registers(&it));
-                self.signaled_calls.lock().extend(call.map(|call| (tid, call)));
-            }
-            _ => {}
+    fn remove_thread(&self, tid: i32) {
+        self.take_signaled_call(tid);
+        self.continuations.lock().remove_thread(tid);
+    }
+
+    /// Returns the program's registers at a stop in the kernel's signal handling. A call that has
+    /// failed with `EINTR` then restarts, unless a handler runs.
+    fn prepare_restart(&self, tid: i32) -> io::Result<Registers> {
+        self.continuations.lock().restore_registers(tid)?;
+        let mut registers = get_registers(tid)?;
+        let call = InterruptedCall::from_registers(&registers);
+        self.signaled_calls.lock().extend(call.map(|call| (tid, call)));
+        if repeat_interrupted_call(&mut registers) {
+            set_registers(tid, registers)?;
         }
+        Ok(registers)
+    }
+
+    /// The kernel discards no signal of a traced thread, so an ignored one interrupts calls too.
+    fn forward_signal(&self, tid: i32, signal: i32) -> io::Result<()> {
+        let registers = self.prepare_restart(tid)?;
+        if may_have_remainder(&registers) && is_signal_ignored(tid, signal) {
+            return self.resume_thread(tid, registers);
+        }
+        self.continuations.lock().end_call(tid, signal)
+    }
+
+    /// `signal` is `SIGTRAP` unless this is a group stop.
+    fn end_stop(&self, tid: i32, signal: i32) -> io::Result<()> {
+        let registers = self.prepare_restart(tid)?;
+        if signal == libc::SIGTRAP {
+            return self.resume_thread(tid, registers);
+        }
+        self.stopped_tids.lock().insert(tid);
+        listen_for_continuation(tid)
     }
 
     fn start_call(&self, tid: i32) -> io::Result<()> {
@@ -119,13 +164,4 @@ impl Monitor {
         }
         deliver_signal(tid, 0)
     }
-}
-
-/// The kernel discards no signal of a traced thread, so an ignored one interrupts calls too.
-fn forward_signal(tid: i32, signal: i32) -> io::Result<()> {
-    let mut registers = get_registers(tid)?;
-    if repeat_interrupted_call(&mut registers) {
-        set_registers(tid, registers)?;
-    }
-    deliver_signal(tid, signal)
 }

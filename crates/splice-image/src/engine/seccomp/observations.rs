@@ -46,6 +46,8 @@ pub struct Observations {
     pub socket_refusals: BTreeMap<u64, Cause>,
     /// Whether a process may have rights or mounts of its own, which the engine cannot act with.
     pub has_own_sandbox: bool,
+    /// Whether a process may have installed a seccomp filter.
+    pub has_own_filter: bool,
 }
 
 impl Observations {
@@ -54,6 +56,8 @@ impl Observations {
         let call = Sysno::new(data.nr as usize);
         self.has_own_sandbox |=
             matches!(call, Some(Sysno::landlock_restrict_self | Sysno::unshare | Sysno::clone));
+        self.has_own_filter |= call == Some(Sysno::seccomp)
+            || call == Some(Sysno::prctl) && data.args[0] as i32 == libc::PR_SET_SECCOMP;
         let description = match call {
             _ if data.arch != AUDIT_ARCH_X86_64 => "a 32-bit system call".into(),
             Some(Sysno::execve | Sysno::execveat | Sysno::mmap) => {

@@ -5,6 +5,8 @@
 //! - Relative sleeps, `poll` and `futex` keep their deadline in a *restart block*, which cannot be
 //!   read or written. The target makes the same call with the remaining time, and interrupts it.
 //! - `epoll_wait` and socket calls with a timeout fail with `EINTR`, although no handler ran.
+//!
+//! [`continuation`](super::continuation) keeps a socket's timeout, and completes partial transfers.
 
 use anyhow::Result;
 use nix::sys::ptrace;
@@ -14,6 +16,7 @@ use std::os::unix::fs::FileExt;
 use syscalls::Sysno;
 use zerocopy::IntoBytes;
 
+use super::remainder::is_transfer_call;
 use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, SYSCALL_INSTRUCTION, Tracee};
 use crate::engine::stop::StoppedThread;
 use crate::engine::sys::ptrace::{Registers, get_registers, get_rseq_registration};
@@ -22,10 +25,10 @@ use crate::engine::tracer::Tracer;
 
 const ERESTARTSYS: i64 = -512;
 /// Restarts the call, unless a signal handler runs first.
-const ERESTARTNOHAND: i64 = -514;
+pub const ERESTARTNOHAND: i64 = -514;
 const ERESTART_RESTARTBLOCK: i64 = -516;
 const RESTART_SYSCALL: i64 = libc::SYS_restart_syscall;
-const INSTRUCTION_LENGTH: u64 = SYSCALL_INSTRUCTION.len() as u64;
+pub const INSTRUCTION_LENGTH: u64 = SYSCALL_INSTRUCTION.len() as u64;
 const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
 
 /// The calls that use a restart block, by the host's thread id. Once the kernel has restarted
@@ -97,10 +100,13 @@ fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
         Some(rt_sigtimedwait) => arguments[2] == 0,
         Some(semtimedop) => arguments[3] == 0,
         Some(semop) => true,
-        Some(read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4) => true,
-        Some(write | writev | sendto | sendmsg | sendmmsg | sendfile | connect) => true,
-        _ => false,
+        _ => is_transfer_call(number),
     }
+}
+
+/// Returns whether `result` is that of a call which a signal or a stop has ended without progress.
+pub fn is_interruption(result: i64) -> bool {
+    result == -i64::from(libc::EINTR) || (ERESTART_RESTARTBLOCK..=ERESTARTSYS).contains(&result)
 }
 
 /// Makes a call that has failed with `EINTR` restart unless a handler runs, if that is exact.

@@ -22,6 +22,8 @@ pub struct ThreadState {
     pub registers: Registers,
     /// The deadline of the interrupted call, if that needs a restart block.
     pub call_deadline_ns: Option<i64>,
+    /// The end of the timeout of a call that blocks on a socket.
+    pub socket_deadline_ns: Option<i64>,
     /// The XSAVE area without its trailing zeros.
     #[serde(with = "serde_bytes")]
     extended_state: Vec<u8>,
@@ -52,6 +54,7 @@ impl ThreadState {
     ) -> Result<impl FnOnce(&BatchResults) -> Result<Self> + use<>> {
         let (host_tid, signal_mask) = (thread.host_tid, thread.signal_mask);
         let (registers, call_deadline_ns) = calls.export_call(thread);
+        let socket_deadline_ns = thread.socket_deadline_ns;
         let mut extended_state = ptrace::get_extended_state(host_tid)?;
         let used_words = extended_state.as_chunks::<8>().0.iter().rposition(|word| *word != [0; 8]);
         extended_state.truncate(used_words.map_or(0, |index| 8 * (index + 1)));
@@ -80,6 +83,7 @@ impl ThreadState {
                 tid: results.get(tid_call) as i32,
                 registers,
                 call_deadline_ns,
+                socket_deadline_ns,
                 extended_state,
                 signal_mask,
                 pending_signals: Vec::new(),

@@ -9,14 +9,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
 use rustix::net::{self, SendFlags, Shutdown};
 use syscalls::Sysno;
 
 use super::{RECEIVE_SHUTDOWN, SEND_SHUTDOWN, SocketFiles, UnixSocket, UnixState};
 use crate::engine::batch::{Batch, BatchResults, Tracee, words};
-use crate::engine::descriptors::options::apply_options;
+use crate::engine::descriptors::options::{SO_BUF_LOCK, apply_options};
 use crate::engine::descriptors::{Description, DescriptionId};
 use crate::engine::files::{ScratchDirectory, WriteLog};
+use crate::engine::sys::descriptor::{get_option, set_option};
 use crate::engine::tracer::Tracer;
 
 pub type UnixSockets<'a> = BTreeMap<DescriptionId, (&'a UnixSocket, &'a Description)>;
@@ -72,10 +74,8 @@ pub fn create_sockets(
             UnixState::Connected(peer_id) => created.get(&peer_id),
             _ => closed_peers.get(id),
         };
-        for message in &socket.messages {
-            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-            let length = net::send(peer.context("a Unix socket has no peer")?, message, flags)?;
-            ensure!(length == message.len(), "a Unix socket's queue does not fit its buffer");
+        if !socket.messages.is_empty() {
+            refill_queue(peer.context("a Unix socket has no peer")?, &socket.messages)?;
         }
     }
     for (id, (socket, _)) in sockets {
@@ -88,6 +88,34 @@ pub fn create_sockets(
         }
     }
     Ok(created)
+}
+
+/// The same bytes can need more of the buffer than on the source, for example after `sendfile`.
+fn refill_queue(peer: &OwnedFd, messages: &[impl AsRef<[u8]>]) -> Result<()> {
+    let buffer_size = net::sockopt::socket_send_buffer_size(peer)?;
+    let buffer_locks: i32 = get_option(peer, libc::SOL_SOCKET, SO_BUF_LOCK)?;
+    let mut is_enlarged = false;
+    for mut message in messages.iter().map(AsRef::as_ref) {
+        loop {
+            match net::send(peer, message, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+                Ok(length) if length == message.len() => break,
+                Ok(length) => message = &message[length..],
+                Err(Errno::AGAIN) => {}
+                Err(error) => return Err(error.into()),
+            }
+            ensure!(!is_enlarged, "a Unix socket's queue does not fit its buffer");
+            net::sockopt::set_socket_send_buffer_size(peer, i32::MAX as usize)?;
+            is_enlarged = true;
+        }
+    }
+    if is_enlarged {
+        // The kernel doubles the value.
+        net::sockopt::set_socket_send_buffer_size(peer, buffer_size / 2)?;
+        set_option(peer, libc::SOL_SOCKET, SO_BUF_LOCK, &buffer_locks)?;
+        let is_restored = net::sockopt::socket_send_buffer_size(peer)? == buffer_size;
+        ensure!(is_restored, "a Unix socket's buffer exceeds net.core.wmem_max");
+    }
+    Ok(())
 }
 
 struct SocketBuilder<'a> {

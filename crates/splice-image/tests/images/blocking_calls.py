@@ -1,0 +1,304 @@
+"""Blocking calls that stops must not end. Each case checks the results that Linux gives."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import signal
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+libc = ctypes.CDLL(None, use_errno=True)
+Case = Iterator[None]
+CONTENT_LENGTH = 4 << 20
+CALL_TIMEOUT_S = 2
+# The numbers of `poll`, and of the reads and writes in which the cases block.
+BLOCKING_CALLS = ("0", "1", "7", "20", "40", "43", "44", "45", "46", "47", "275", "299", "307")
+
+
+class Call(threading.Thread):
+    """Runs `function` in a thread. Its result is a negated `errno` if a C function has failed."""
+
+    def __init__(self, function: Callable[[], int]) -> None:
+        super().__init__(daemon=True)
+        self.function, self.result, self.duration_s = function, 0, 0.0
+        CALLS.append(self)
+        self.start()
+
+    def run(self) -> None:
+        start_time, result = time.monotonic(), self.function()
+        self.result = -ctypes.get_errno() if result == -1 else result
+        self.duration_s = time.monotonic() - start_time
+
+    def get_result(self) -> int:
+        self.join()
+        return self.result
+
+    def is_blocked_or_finished(self) -> bool:
+        with contextlib.suppress(OSError):
+            task = Path(f"/proc/self/task/{self.native_id}")
+            call = (task / "syscall").read_text()
+            return (
+                call.split()[0] in BLOCKING_CALLS and "State:\tS" in (task / "status").read_text()
+            )
+        return True
+
+
+CALLS: list[Call] = []
+
+
+def wait_for_calls() -> None:
+    while not all(call.is_blocked_or_finished() for call in CALLS):
+        time.sleep(0.001)
+
+
+def signal_calls(number: int) -> None:
+    for call in CALLS:
+        libc.tgkill(os.getpid(), call.native_id, number)
+    wait_for_calls()
+
+
+def create_tcp_pair() -> tuple[socket.socket, socket.socket]:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        client = socket.create_connection(server.getsockname())
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+        return server.accept()[0], client
+
+
+def list_stream_pairs() -> list[tuple[int, int]]:
+    pairs = create_tcp_pair(), socket.socketpair()
+    return [(reader.detach(), writer.detach()) for reader, writer in pairs]
+
+
+def read_exactly(fd: int, length: int) -> bytes:
+    content = bytearray()
+    while len(content) < length and (part := os.read(fd, length - len(content))):
+        content += part
+    return bytes(content)
+
+
+def check_output(pairs: list[tuple[int, int]], send: Callable[[int, bytes], int]) -> Case:
+    content = os.urandom(CONTENT_LENGTH)
+
+    def send_and_close(fd: int) -> int:
+        with open(fd, "wb"):
+            return send(fd, content)
+
+    calls = [Call(lambda fd=writer: send_and_close(fd)) for _, writer in pairs]  # type: ignore[misc]
+    yield
+    starts = [read_exactly(reader, CONTENT_LENGTH // 2) for reader, _ in pairs]
+    yield
+    for call, start, (reader, _) in zip(calls, starts, pairs, strict=True):
+        received = start + read_exactly(reader, CONTENT_LENGTH)
+        assert call.get_result() == CONTENT_LENGTH, call.result
+        assert received == content
+
+
+def split_content(content: bytes) -> list[bytes]:
+    return [content[:1000], b"", content[1000 : 3 << 20], content[3 << 20 :]]
+
+
+def blocked_write() -> Case:
+    return check_output([os.pipe(), *list_stream_pairs()], os.write)
+
+
+def blocked_writev() -> Case:
+    pairs = [os.pipe(), *list_stream_pairs()]
+    return check_output(pairs, lambda fd, content: os.writev(fd, split_content(content)))
+
+
+def blocked_send() -> Case:
+    return check_output(list_stream_pairs(), lambda fd, data: libc.send(fd, data, len(data), 0))
+
+
+def blocked_sendmsg() -> Case:
+    def send(fd: int, content: bytes) -> int:
+        with socket.socket(fileno=os.dup(fd)) as sender:
+            return sender.sendmsg(split_content(content))
+
+    return check_output(list_stream_pairs(), send)
+
+
+def blocked_sendfile() -> Case:
+    def send(fd: int, content: bytes, offset: int | None) -> int:
+        file = os.memfd_create("content")
+        os.pwrite(file, content, 0)
+        return os.sendfile(fd, file, offset, 2 * len(content))
+
+    yield from check_output(list_stream_pairs(), lambda fd, content: send(fd, content, 0))
+    yield from check_output(list_stream_pairs(), lambda fd, content: send(fd, content, None))
+
+
+def blocked_splice() -> Case:
+    (reader, writer), (receiver, sender) = os.pipe(), create_tcp_pair()
+    content = os.urandom(libc.fcntl(writer, 1031, 1 << 20))  # F_SETPIPE_SZ
+    os.write(writer, content)
+    # The call ends with the pipe's content, although it may transfer more.
+    call = Call(lambda: os.splice(reader, sender.fileno(), 2 * len(content)))
+    yield
+    receiver.settimeout(60)
+    assert receiver.makefile("rb").read(len(content)) == content
+    assert call.get_result() == len(content), call.result
+
+
+def blocked_receive_of_all_bytes() -> Case:
+    pairs = [create_tcp_pair(), socket.socketpair(), create_tcp_pair(), create_tcp_pair()]
+    buffers = [bytearray(9) for _ in pairs]
+    vector = [memoryview(buffers[2])[:4], memoryview(buffers[2])[4:]]
+    pairs[3][0].setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 9)
+    pairs[3][1].send(b"abc")
+    calls = [
+        Call(lambda: pairs[0][0].recv_into(buffers[0], 9, socket.MSG_WAITALL)),
+        Call(lambda: pairs[1][0].recv_into(buffers[1], 9, socket.MSG_WAITALL)),
+        Call(lambda: pairs[2][0].recvmsg_into(vector, 0, socket.MSG_WAITALL)[0]),
+        Call(lambda: pairs[3][0].recv_into(buffers[3])),
+    ]
+    for part in b"abc", b"def":
+        for _, sender in pairs[:3]:
+            sender.send(part)
+        yield
+    for _, sender in pairs:
+        sender.send(b"defghi" if sender is pairs[3][1] else b"ghi")
+        sender.close()
+    assert [call.get_result() for call in calls] == [9] * len(calls)
+    assert buffers == [b"abcdefghi"] * len(calls), buffers
+
+
+def blocked_peek_of_all_bytes() -> Case:
+    receiver, sender = create_tcp_pair()
+    sender.send(b"abc")
+    call = Call(lambda: len(receiver.recv(6, socket.MSG_WAITALL | socket.MSG_PEEK)))
+    yield
+    sender.send(b"def")
+    assert call.get_result() == 6, call.result
+    assert receiver.recv(9) == b"abcdef"
+
+
+def blocked_calls_before_a_close() -> Case:
+    """A call returns its count, and only the next one reports the reset or the end."""
+    pairs = [create_tcp_pair() for _ in range(3)]
+    (reset_input, _), (finished_input, _), (reset_output, _) = pairs
+    for _, peer in pairs[:2]:
+        peer.send(b"abc")
+    calls = [
+        Call(lambda: len(reset_input.recv(9, socket.MSG_WAITALL))),
+        Call(lambda: len(finished_input.recv(9, socket.MSG_WAITALL))),
+        Call(lambda: reset_output.send(bytes(4 * CONTENT_LENGTH))),
+    ]
+    yield
+    assert all(call.is_alive() for call in calls)
+    pairs[0][1].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("2i", 1, 0))
+    for _, peer in pairs:
+        peer.close()
+    assert [call.get_result() for call in calls[:2]] == [3, 3]
+    assert 0 < calls[2].get_result() < 4 * CONTENT_LENGTH
+    errors = [own.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) for own, _ in pairs]
+    assert errors == [errno.ECONNRESET, 0, errno.ECONNRESET], errors
+
+
+def transfer_messages(
+    function: Callable[..., int], fd: int, buffer: ctypes.Array[ctypes.c_char]
+) -> int:
+    """Give `sendmmsg` or `recvmmsg` one message for each byte of `buffer`."""
+    vectors = [(ctypes.c_long * 2)(ctypes.addressof(buffer) + it, 1) for it in range(len(buffer))]
+    headers = b"".join(struct.pack("16xPq32x", ctypes.addressof(it), 1) for it in vectors)
+    return function(fd, ctypes.create_string_buffer(headers), len(buffer), 0, None)
+
+
+def blocked_messages() -> Case:
+    outgoing, incoming = (socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in range(2))
+    content, buffer = os.urandom(1000), ctypes.create_string_buffer(3)
+    output = ctypes.create_string_buffer(content, len(content))
+    calls = [
+        Call(lambda: transfer_messages(libc.sendmmsg, outgoing[0].fileno(), output)),
+        Call(lambda: transfer_messages(libc.recvmmsg, incoming[0].fileno(), buffer)),
+    ]
+    for message in b"a", b"b":
+        incoming[1].send(message)
+        yield
+    assert all(call.is_alive() for call in calls)
+    incoming[1].send(b"c")
+    assert b"".join(outgoing[1].recv(9) for _ in content) == content
+    assert [call.get_result() for call in calls] == [len(content), 3]
+    assert buffer.raw == b"abc"
+
+
+def set_timeouts(sock: socket.socket, timeout_s: int) -> int:
+    for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+        sock.setsockopt(socket.SOL_SOCKET, option, struct.pack("2q", timeout_s, 0))
+    return sock.fileno()
+
+
+def blocked_write_with_a_timeout() -> Case:
+    pairs = list_stream_pairs()
+    for _, writer in pairs:
+        with socket.socket(fileno=os.dup(writer)) as sock:
+            set_timeouts(sock, 1000)
+    return check_output(pairs, os.write)
+
+
+def case_receive_with_a_timeout() -> Case:
+    (receiver, sender), buffer = socket.socketpair(), ctypes.create_string_buffer(1)
+    call = Call(lambda: libc.recv(set_timeouts(receiver, 1000), buffer, 1, 0))
+    # From its first interruption on, the call has the entry of a `poll` below its stack pointer.
+    wait_for_calls()
+    signal_calls(signal.SIGWINCH)
+    yield
+    sender.send(b"!")
+    assert call.get_result() == 1, call.result
+
+
+def end_calls_with_handler() -> Case:
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    pairs, (_, writer) = [create_tcp_pair() for _ in range(2)], os.pipe()
+    buffer = ctypes.create_string_buffer(CONTENT_LENGTH)
+    pairs[0][1].send(b"abc")
+    calls = [
+        Call(lambda: libc.recv(pairs[0][0].fileno(), buffer, 9, socket.MSG_WAITALL)),
+        Call(lambda: libc.recv(set_timeouts(pairs[1][0], 1000), buffer, 9, 0)),
+        Call(lambda: libc.write(writer, buffer, CONTENT_LENGTH)),
+    ]
+    yield
+    assert all(call.is_alive() for call in calls)
+    signal_calls(signal.SIGUSR1)
+    results = [call.get_result() for call in calls]
+    assert results == [3, -errno.EINTR, libc.fcntl(writer, 1032)], results  # F_GETPIPE_SZ
+
+
+def start_calls_with_timeouts() -> Case:
+    pairs, server = [create_tcp_pair() for _ in range(3)], socket.create_server(("127.0.0.1", 0))
+    idle, partial, full = (set_timeouts(own, CALL_TIMEOUT_S) for own, _ in pairs)
+    buffer = ctypes.create_string_buffer(4 * CONTENT_LENGTH)
+    pairs[1][1].send(b"abc")
+    calls = [
+        Call(lambda: libc.read(idle, buffer, 9)),
+        Call(lambda: libc.accept(set_timeouts(server, CALL_TIMEOUT_S), None, None)),
+        Call(lambda: libc.recv(partial, buffer, 9, socket.MSG_WAITALL)),
+        Call(lambda: libc.write(full, buffer, len(buffer))),
+    ]
+    yield
+    *results, written_length = (call.get_result() for call in calls)
+    assert results == [-errno.EAGAIN, -errno.EAGAIN, 3], results
+    assert 0 < written_length < len(buffer), written_length
+    # The kernel counts a socket's timeout in ticks.
+    durations_s = [call.duration_s for call in calls]
+    assert min(durations_s) > CALL_TIMEOUT_S - 0.1, durations_s
+
+
+def read_random_bytes_under_signals() -> None:
+    buffer, device = ctypes.create_string_buffer(16 << 20), os.open("/dev/urandom", os.O_RDONLY)
+    for function in (
+        lambda: libc.syscall(318, buffer, len(buffer), 0),  # getrandom
+        lambda: libc.read(device, buffer, len(buffer)),
+    ):
+        call = Call(function)
+        while call.is_alive():
+            libc.tgkill(os.getpid(), call.native_id, signal.SIGWINCH)
+            time.sleep(0.001)
+        assert call.get_result() == len(buffer), call.result
+        assert bytes(32) not in buffer.raw

@@ -1,0 +1,56 @@
+# A ptrace stop must not end a blocking call
+
+## The problem
+
+The kernel discards no signal of a [traced](image-call-tracing.md) thread. So `SIGCHLD`, `SIGWINCH` or an ignored `SIGPIPE` ended a blocking
+call that had made progress: a `write` of 1 MiB to a pipe returned 65,536. Each stop of a move did the same. A program without handlers
+has no reason to write the rest. A call without progress was repeated, with the socket's whole timeout: 1 s became 7 s.
+
+## Options
+
+Only the last was built.
+
+| option | assessment |
+|---|---|
+| Refuse a move during such a call | It does nothing for signals, and one stalled client would block every move. |
+| Report every transfer to the tracer | It adds 25 µs or more to each `write`, because a filter cannot see whether a descriptor blocks. |
+| The tracer transfers the rest through a duplicate | A signal with a handler could not interrupt that, as the thread stays stopped. |
+| A loop in a stub inside the process, with its state on the stack | It would move for free. But a goroutine's stack has no room for a frame, and every process would need the stub. |
+| **The thread makes further calls, and the tracer adds up their results** | Chosen. It costs nothing until a stop falls into such a call. |
+
+## The design
+
+The first idea was to carry the continuation in the image, and to nest it under signal handlers. Neither is needed. At each stop in the
+kernel's signal handling, the thread first gets its original registers back, with the count so far. A handler then sees the short count that
+Linux gives it too. Whoever resumes the thread finds the remainder again from the registers, on either host. Only a socket's deadline is state.
+
+| detail | reason |
+|---|---|
+| A vector is continued one buffer at a time. | The program's `iovec` array may be constant or shared. |
+| A socket is polled before each step. | A new `recv` has made no progress, so it would consume `ECONNRESET`, and the program's next call would see a clean end. `poll` also takes the remaining timeout. |
+| The `pollfd` replaces 8 bytes below the stack pointer, and is undone. | It is the only memory that every runtime leaves free. |
+| `sendfile` and `splice` continue only while their input has bytes. | They also return a short count at its end, and waiting for the socket could then deadlock. |
+| An ignored signal is suppressed, not delivered. | Another thread could install a handler between the check and the delivery. |
+| A program with its own seccomp filter gets no continuation. | Its filter could kill it for the `poll`. |
+
+All 26 new tests failed on the previous engine. One found another fault: a Unix socket that `sendfile` has filled holds more bytes than `send`
+can put back, which aborted the move. The target now enlarges the buffer for the refill.
+
+## What remains
+
+**The start of a call is unknown.** The thread has run by the time of its stop, which overwrites the scheduler's record of when it blocked.
+So a socket's timeout counts from the first interruption: it is never early, and at most twice as long. For `epoll_wait` that would delay
+every timer of an event loop, so it still fails with `EINTR`, as it does after `SIGSTOP`.
+
+**Another thread can take the signal.** The kernel wakes one thread for a signal to the process, but any thread that enters its signal handling
+first dequeues it. The woken thread then returns its short count without a stop. Writes of 128 KiB to a pipe, with two `SIGWINCH` each, in a
+debug build at a load of 65 on 32 cores:
+
+| other threads | short writes of 1,000, without namespaces | traced |
+|---|---|---|
+| None | 0 | 0 |
+| One that sleeps | 0 | 0 |
+| One that changes its signal mask in a loop | 0 | 7 |
+
+Both would end if no thread were woken at all, that is, if every thread blocked the ignored signals. The engine would then have to emulate the
+mask in `sigprocmask`, `sigaction`, `sigreturn`, `ppoll`, `signalfd` and `execve`. That was not built.
