@@ -2,14 +2,18 @@
 
 import contextlib
 import itertools
+import os
+import signal
 import socket
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
-from cluster import LEDGER_COMMAND, REPOSITORY_ROOT, Cluster
+from cluster import LEDGER_COMMAND, REPOSITORY_ROOT, Cluster, run_splice
 from sidecar_commands import wrap_in_sidecar
 
+DEPARTURE_CAUSES = ["evacuation", "shutdown", "sigterm", "policy"]
 # Files in its directory make it wait for a lock of its host, or make its hooks fail.
 COUNTER_SERVICE = """
 import fcntl, os, re, sys
@@ -54,6 +58,18 @@ def create_service(cluster: Cluster, name: str, *arguments: str, host: str = "ho
 
 def build_stop_arguments(cluster: Cluster, host: str) -> list[str]:
     return ["agent", f"--config={cluster.get_node(host).config_file}", "--stop-instances"]
+
+
+def cause_departure(cluster: Cluster, holder: Any, cause: str) -> None:
+    """Make `holder` leave its host for one of `DEPARTURE_CAUSES`."""
+    if cause == "evacuation":
+        cluster.run_command("host", "evacuate", holder["host"])
+    elif cause == "shutdown":
+        run_splice(*build_stop_arguments(cluster, holder["host"]))
+    elif cause == "sigterm":
+        os.killpg(holder["pid"], signal.SIGTERM)
+    else:
+        cluster.run_command("reshuffle", "policy", "--interval=0.5")
 
 
 def count_signals(cluster: Cluster) -> int:

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import os
-import signal
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +15,6 @@ from cluster import (
     SPLICE_BINARY,
     Cluster,
     run_dev_cluster,
-    run_splice,
     wait_until,
 )
 from forwarded_server import (
@@ -26,6 +24,7 @@ from forwarded_server import (
     create_tcp_service,
     list_descendants,
 )
+from shutdowns import DEPARTURE_CAUSES, cause_departure
 from store_client import build_join_environment
 
 STARTUP = "import itertools; counts = itertools.count(1); ballast = os.urandom(8_000_000)"
@@ -57,21 +56,13 @@ def client(cluster: Cluster) -> Iterator[CountingClient]:
         yield connected_client
 
 
-@pytest.mark.parametrize("cause", ["evacuation", "shutdown", "sigterm", "policy"])
+@pytest.mark.parametrize("cause", DEPARTURE_CAUSES)
 def test_departure_carries_the_running_image(
     cluster: Cluster, client: CountingClient, cause: str
 ) -> None:
     holder = cluster.get_holder("server")
     cluster.run_command("service", "update", "server", "--", "/missing/program")
-    if cause == "evacuation":
-        cluster.run_command("host", "evacuate", holder["host"])
-    elif cause == "shutdown":
-        config_file = cluster.get_node(holder["host"]).config_file
-        run_splice("agent", f"--config={config_file}", "--stop-instances")
-    elif cause == "sigterm":
-        os.killpg(holder["pid"], signal.SIGTERM)
-    else:
-        cluster.run_command("reshuffle", "policy", "--interval=0.5")
+    cause_departure(cluster, holder, cause)
     wait_until(lambda: cluster.get_holder("server")["pid"] != holder["pid"], "the move")
     client.check_count()
 

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -15,7 +14,8 @@ from websockets.exceptions import ConnectionClosed, InvalidHandshake
 from websockets.sync.client import ClientConnection, connect
 
 from chat_servers import create_chat_service, run_chat_clients
-from cluster import Cluster, run_dev_cluster, run_splice, wait_until
+from cluster import Cluster, run_dev_cluster, wait_until
+from shutdowns import DEPARTURE_CAUSES, cause_departure
 from sidecar_commands import SDK_DIRECTORY, build_node_command, wrap_in_sidecar
 from store_client import build_join_environment
 
@@ -131,17 +131,9 @@ def test_each_departure_carries_the_running_image(tmp_path: Path) -> None:
         run_service(cluster, "chat", allowsRollouts=True) as client,
     ):
         cluster.run_command("service", "update", "chat", "--", "/missing/program")
-        for count, cause in enumerate(["evacuation", "shutdown", "sigterm", "policy"], start=2):
+        for count, cause in enumerate(DEPARTURE_CAUSES, start=2):
             holder = cluster.get_holder("chat")
-            if cause == "evacuation":
-                cluster.run_command("host", "evacuate", holder["host"])
-            elif cause == "shutdown":
-                config_file = cluster.get_node(holder["host"]).config_file
-                run_splice("agent", f"--config={config_file}", "--stop-instances")
-            elif cause == "sigterm":
-                os.killpg(holder["pid"], signal.SIGTERM)
-            else:
-                cluster.run_command("reshuffle", "policy", "--interval=0.5")
+            cause_departure(cluster, holder, cause)
             cluster.wait_for_new_holder("chat", holder)
             assert count_messages(client) == [count, count], cause
 

@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -21,6 +20,7 @@ from cluster import (
     wait_until,
 )
 from lab import Lab, run_lab
+from test_recovery import LedgerClient
 
 ZONES = ["zone-1", "zone-2", "zone-3"]
 NODE_COUNTS = {"control": 3, "gateway": 3, "host": 6}
@@ -36,23 +36,6 @@ CLUSTER_OPTIONS = [
         for index in range(count)
     ),
 ]
-
-
-class LedgerClient:
-    """One connection, which checks that it is never reset and loses no request."""
-
-    def __init__(self, gateway: Node, port: int) -> None:
-        self._socket = socket.create_connection((gateway.public_ip, port), TIMEOUT_S)
-        self._sequence = 0
-        self.verify_request()
-
-    def __del__(self) -> None:
-        self._socket.close()
-
-    def verify_request(self) -> None:
-        self._sequence += 1
-        self._socket.sendall(b"request\n")
-        assert self._socket.recv(200).startswith(b"%d " % self._sequence)
 
 
 def get_zone(node_name: str) -> str:
@@ -104,7 +87,11 @@ def test_silent_loss_of_the_leaders_zone_resets_no_client_of_a_replicated_servic
         lost_host = next(node for node in nodes if node.role == "agent")
         plain_port = create_ledger(lab, "plain", lost_host.name, 0)
         wait_for_protection(lab)
-        clients = [LedgerClient(gateway, port) for gateway in gateways for port in ports]
+        clients = [
+            LedgerClient(lab, port, lab.gateways.index(gateway))
+            for gateway in gateways
+            for port in ports
+        ]
 
         lab.add_partition("--from=" + ",".join(node.name for node in nodes))
         for node in nodes:
@@ -127,14 +114,14 @@ def test_silent_loss_of_the_leaders_zone_resets_no_client_of_a_replicated_servic
                 subprocess.run(["sh", "-c", script], check=True)
         lab.run_command("zone", "confirm-off", zone)
         wait_until(lambda: lab.get_holder("plain"), "the restart", TIMEOUT_S)
-        clients.append(LedgerClient(gateways[0], plain_port))
+        clients.append(LedgerClient(lab, plain_port, lab.gateways.index(gateways[0])))
 
         lab.heal_partitions()
         for node in nodes:
             lab.restart_node(node)
         wait_until(lambda: not lab.run_json("status")["problems"], "the return", TIMEOUT_S)
         returned_gateway = next(node for node in nodes if node.role == "gateway")
-        clients.append(LedgerClient(returned_gateway, ports[0]))
+        clients.append(LedgerClient(lab, ports[0], lab.gateways.index(returned_gateway)))
         for client in clients:
             client.verify_request()
         assert list_zones(lab)[zone]["live_voter_count"] == 1
@@ -144,7 +131,7 @@ def test_evacuation_empties_a_zone_until_it_is_uncordoned(tmp_path: Path) -> Non
     with run_dev_cluster(tmp_path, *CLUSTER_OPTIONS) as cluster:
         ports = [create_ledger(cluster, f"on-{it.name}", it.name, 1) for it in cluster.agents]
         wait_for_protection(cluster)
-        clients = [LedgerClient(cluster.gateways[1], port) for port in ports]
+        clients = [LedgerClient(cluster, port, 1) for port in ports]
         assert "zone-2" in cluster.run_command("host", "list").stdout
 
         dry_run = cluster.run_command("zone", "evacuate", "zone-1", "--dry-run").stdout
@@ -162,7 +149,7 @@ def test_evacuation_empties_a_zone_until_it_is_uncordoned(tmp_path: Path) -> Non
 
         cluster.run_command("zone", "uncordon", "zone-1")
         cluster.run_command("move", "on-host-1", "--to=host-1")
-        LedgerClient(cluster.gateways[0], ports[0])
+        LedgerClient(cluster, ports[0])
         result = cluster.run_command("zone", "evacuate", "zone-4", check=False)
         assert result.returncode == 1
         assert "failure_domain zone-4" in result.stderr

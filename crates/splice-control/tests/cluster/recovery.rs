@@ -221,6 +221,17 @@ async fn has_reboot_warning(cluster: &Cluster) -> bool {
     status.problems.iter().any(|problem| problem.message.starts_with("after a reboot"))
 }
 
+/// Starts node 0, which must wait for its silent members and accept no write.
+async fn assert_first_node_waits_at_start(cluster: &mut Cluster) {
+    let node = &mut cluster.nodes[0];
+    // The delay of the first election, which would otherwise hide the write, is then 0.6 s.
+    node.config.election_timeout_ms = 100;
+    node.start();
+    wait_until("the wait", async || node.read_log().contains("silent members")).await;
+    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
+    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+}
+
 async fn add_two_members(cluster: &mut Cluster) {
     block_growth_record(&cluster.nodes[0]);
     for _ in 1..3 {
@@ -292,12 +303,7 @@ async fn restore_isolated_disk(has_growth_record: bool) {
     cluster.isolate_node(Some(0));
     let founder = &mut cluster.nodes[0];
     founder.restore_disk();
-    // The delay of the first election, which would otherwise hide the write, is then 0.6 s.
-    founder.config.election_timeout_ms = 100;
-    founder.start();
-    wait_until("the wait", async || founder.read_log().contains("silent members")).await;
-    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
-    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+    assert_first_node_waits_at_start(&mut cluster).await;
     cluster.isolate_node(None);
     assert_services_everywhere(&cluster, &["kept"]).await;
 }
@@ -329,11 +335,7 @@ async fn copy_of_the_whole_machine_waits_for_the_listed_nodes() {
         Some(content) => std::fs::write(&record_file, content).unwrap(),
         None => std::fs::remove_file(&record_file).unwrap(),
     }
-    founder.config.election_timeout_ms = 100;
-    founder.start();
-    wait_until("the wait", async || founder.read_log().contains("silent members")).await;
-    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
-    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+    assert_first_node_waits_at_start(&mut cluster).await;
     cluster.isolate_node(None);
     assert_services_everywhere(&cluster, &["early", "kept"]).await;
 }
@@ -349,11 +351,7 @@ async fn copy_of_the_whole_machine_from_after_an_override_waits_for_the_listed_n
     create_service(&cluster.operator, "early").await.unwrap();
     let survivor = &mut cluster.nodes[0];
     survivor.kill_and_remove_mark();
-    survivor.config.election_timeout_ms = 100;
-    survivor.start();
-    wait_until("the wait", async || survivor.read_log().contains("silent members")).await;
-    let client = cluster.get_node_client(0).with_timeout(2 * REFUSAL_PERIOD);
-    assert!(matches!(create_service(&client, "lost").await, Err(Error::Timeout { .. })));
+    assert_first_node_waits_at_start(&mut cluster).await;
 }
 
 #[tokio::test]
