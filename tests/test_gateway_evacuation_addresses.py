@@ -5,11 +5,13 @@ import json
 import socket
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from cluster import Node, wait_until
 from gateway_evacuation import EvacuationLab, run_evacuation_lab
+from network_helper import restart_helper_without_root
 from test_gateway_evacuation import connect_client, exchange_line, expect_refusal
 
 # Like the lab's hook. It waits while the file `blocked` exists.
@@ -53,6 +55,12 @@ def evacuate_until_hook(machines: EvacuationLab, hook: Hook) -> None:
 
 def wait_for_log(gateway: Node, text: str) -> None:
     wait_until(lambda: text in Path(gateway.log_file).read_text(), f"{text!r} in the log", 60)
+
+
+def add_stateful_firewall(machines: EvacuationLab, gateway: Node) -> None:
+    chain = "chain input { type filter hook input priority 0; ct state invalid drop; }"
+    with machines.lab.enter_namespace(gateway.name):
+        subprocess.run(["nft", f"table inet test {{ {chain}; }}"], check=True)
 
 
 def test_forwarding_resumes_after_a_partition_while_the_hook_hangs(tmp_path: Path) -> None:
@@ -100,6 +108,11 @@ def test_rebooted_source_leaves_an_address_that_has_moved_on(tmp_path: Path) -> 
 
 def test_address_of_two_gateways_does_not_move_to_a_third(tmp_path: Path) -> None:
     """A target that crashes while its hook runs gets the address, and the source keeps it."""
+
+    def list_duplicate_addresses() -> list[str]:
+        problems = lab.run_json("status")["problems"]
+        return [it["subject"] for it in problems if it["kind"] == "duplicate_address"]
+
     hook = Hook(tmp_path)
     options = ["--gateways=3", "--hosts=1", hook.get_option()]
     with run_evacuation_lab(tmp_path / "lab", *options) as machines:
@@ -111,10 +124,12 @@ def test_address_of_two_gateways_does_not_move_to_a_third(tmp_path: Path) -> Non
         machines.start_gateway(target)
         wait_for_log(source, "the evacuation has failed")
         wait_until(lambda: public_ip in (machines.get_advertised_ips(target) or []), "the address")
+        wait_until(lambda: list_duplicate_addresses() == [public_ip], "the problem")
         client, checker = connect_client(ledger, public_ip)
         with client:
             assert f"gateway-2 has {public_ip} too" in expect_refusal(machines)
             lab.run_command("gateway", "evacuate", "gateway-1", "--to=gateway-2")
+            wait_until(lambda: list_duplicate_addresses() == [], "the problem to end")
             lab.run_command("gateway", "evacuate", "gateway-2", "--to=gateway-3")
             exchange_line(client, checker)
 
@@ -132,11 +147,9 @@ def test_dry_run_of_a_zone_names_the_blockers_of_its_gateways(tmp_path: Path) ->
 
 
 def test_half_closed_connection_passes_a_stateful_firewall(tmp_path: Path) -> None:
-    chain = "chain input { type filter hook input priority 0; ct state invalid drop; }"
     with run_evacuation_lab(tmp_path, "--hosts=1") as machines:
         lab, (source, target) = machines.lab, machines.lab.gateways
-        with lab.enter_namespace(target.name):
-            subprocess.run(["nft", f"table inet test {{ {chain}; }}"], check=True)
+        add_stateful_firewall(machines, target)
         with socket.socket() as client:
             # The unread reply keeps the connection open at the gateway.
             client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
@@ -150,3 +163,39 @@ def test_half_closed_connection_passes_a_stateful_firewall(tmp_path: Path) -> No
             reply, last_line = client.makefile("rb").read().splitlines()
         assert reply.endswith(request)
         assert last_line == b"end 1"
+
+
+def test_connection_returns_through_a_firewall_with_the_privileges_of_the_shipped_unit(
+    tmp_path: Path,
+) -> None:
+    """The first machine's conntrack still has the connection's old sequence numbers."""
+    # The test sets the router's route, as a routing daemon would.
+    script = "if [ $1 = add ]; then ip address replace $2 dev lo; else ip a flush dev lo to $2; fi"
+    option = f"--set=gateway.evacuation.address_hook={json.dumps(['sh', '-c', script, 'hook'])}"
+
+    def evacuate_gateway(source: Node, target: Node) -> None:
+        with ThreadPoolExecutor() as executor:
+            result = executor.submit(lab.run_command, "gateway", "evacuate", source.name)
+            wait_until(
+                lambda: result.done() or f"{ip}/32" in machines.run_ip(target.name, "address"),
+                "the hook",
+            )
+            link_ip = target.public_ip.replace("198.20.", "198.18.")
+            machines.run_ip("router", "route", "replace", ip, "via", link_ip)
+            result.result()
+
+    with run_evacuation_lab(tmp_path, "--hosts=1", option) as machines:
+        lab, (first, second) = machines.lab, machines.lab.gateways
+        for gateway in lab.gateways:
+            add_stateful_firewall(machines, gateway)
+            restart_helper_without_root(machines, gateway)
+        ip, request = first.public_ip, b"x" * 10_000
+        client, checker = connect_client(machines.create_ledgers(1)[0], ip)
+        with client, client.makefile("rb") as replies:
+            for source, target in [(first, second), (second, first)]:
+                evacuate_gateway(source, target)
+                # Moves the sequence numbers beyond the window of the source's entry.
+                for _ in range(200):
+                    client.sendall(request + b"\n")
+                    checker.check_reply(request, replies.readline().removesuffix(b"\n"))
+                machines.assert_no_remains(source)

@@ -52,6 +52,18 @@ pub enum GatewayEvacuationState {
     Failed,
 }
 
+/// The addresses of a gateway that has an `[evacuation]` table.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct GatewayAddressing {
+    /// The machine's addresses in `evacuation.public_networks`.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub movable_ips: Vec<IpAddr>,
+    /// It is the source of a running evacuation, so its target may have `movable_ips` too.
+    pub is_evacuating: bool,
+}
+
 /// What a control node sends to a gateway's peer port, in JSON. The answer is a [`GatewayEvacuation`]
 /// in JSON, or `null` if the process has had none.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -154,6 +154,9 @@ pub struct GatewayHeartbeat {
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub peer_address: Option<SocketAddr>,
+    /// Set together with `peer_address`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub addressing: Option<crate::GatewayAddressing>,
 }
 
 /// Why a gateway cannot accept a service's clients.

@@ -40,6 +40,8 @@ pub enum ProblemKind {
     NodeUnconfirmed,
     GroupWithoutGateway,
     GatewayRefusingClients,
+    /// Two gateways have the same movable address, after a failed evacuation.
+    DuplicateAddress,
     HostQuarantined,
     MissingAddresses,
     DataDirectoryFailed,

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod assembler;
+mod conntrack;
 mod fragments;
 mod packet;
 mod programs;
@@ -13,6 +14,7 @@ mod syscalls;
 pub mod tcp;
 
 pub use addresses::{PendingAddresses, count_ownerless_sockets, list_assigned_ips};
+pub use conntrack::delete_conntrack_entries;
 pub use fragments::Reassembler;
 pub use packet::{Flow, PacketKind, classify_frame, encode_datagram};
 pub use steering::{FenceTable, Steering};

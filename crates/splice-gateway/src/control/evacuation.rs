@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use splice_api::GatewayAddressing;
 use tokio::time::sleep;
 
 use super::{SAMPLE_INTERVAL, auxiliary_sockets::AuxiliarySockets, session::Session};
@@ -15,6 +16,14 @@ use crate::{data_path::DataPath, evacuation::spawn_thread};
 pub(super) fn get_peer_address(data_path: &DataPath) -> Option<SocketAddr> {
     let port = data_path.config.evacuation.as_ref()?.peer_port;
     Some(SocketAddr::new(data_path.quic.sockets.get_forwarding_address()?.ip(), port))
+}
+
+/// Returns `None` unless evacuations are configured.
+pub(super) fn describe_addressing(data_path: &DataPath) -> Option<GatewayAddressing> {
+    Some(GatewayAddressing {
+        movable_ips: data_path.config.evacuation.as_ref()?.list_own_ips().unwrap_or_default(),
+        is_evacuating: data_path.activity.is_forwarding(),
+    })
 }
 
 pub(super) fn bind_peer_port(

@@ -397,6 +397,7 @@ impl Session {
             release: Some(splice_api::Release::get_current()),
             supports_replicas: true,
             peer_address: super::evacuation::get_peer_address(data_path),
+            addressing: super::evacuation::describe_addressing(data_path),
             profile: GatewayProfile {
                 outbound: data_path.outbound.describe_listener(),
                 wildcard_domains: Some(self.certificates.list_wildcard_domains()),

@@ -3,7 +3,7 @@
 //! So the caller can connect from any client's address. The program's own connection attempts and
 //! datagrams wait in the [`PacketQueue`], until the caller has decided where they go.
 
-mod netlink;
+pub mod netlink;
 mod queue;
 mod rules;
 

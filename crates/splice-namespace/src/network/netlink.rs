@@ -1,4 +1,4 @@
-//! The framing of netlink messages, which routes, nftables and the packet queue share.
+//! The framing of netlink messages, which routes, nftables, conntrack and the packet queue share.
 
 use std::io::{self, Read};
 
@@ -10,11 +10,11 @@ const ALIGNMENT_BYTES: usize = 4;
 /// An error reply repeats its request.
 const MAX_REPLY_BYTES: usize = 8 << 10;
 
-pub(super) const CREATE_FLAGS: i32 = libc::NLM_F_CREATE | libc::NLM_F_ACK;
+pub const CREATE_FLAGS: i32 = libc::NLM_F_CREATE | libc::NLM_F_ACK;
 
 /// A list of attributes, perhaps after a fixed header.
 #[derive(Default, Clone)]
-pub(super) struct Attributes(pub Vec<u8>);
+pub struct Attributes(pub Vec<u8>);
 
 impl Attributes {
     pub fn add_bytes(mut self, kind: u16, value: &[u8]) -> Self {
@@ -47,20 +47,16 @@ impl Attributes {
 }
 
 /// Starts a body with `struct nfgenmsg`.
-pub(super) fn start_netfilter_body(family: i32, resource_id: u16) -> Attributes {
+pub fn start_netfilter_body(family: i32, resource_id: u16) -> Attributes {
     Attributes([[family as u8, 0], resource_id.to_be_bytes()].concat())
 }
 
-pub(super) fn open_socket(protocol: i32) -> io::Result<Socket> {
+pub fn open_socket(protocol: i32) -> io::Result<Socket> {
     Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, Some(Protocol::from(protocol)))
 }
 
 /// Sends `messages`, and returns the first error among their `reply_count` acknowledgements.
-pub(super) fn send_requests(
-    mut socket: &Socket,
-    messages: &[u8],
-    reply_count: usize,
-) -> io::Result<()> {
+pub fn send_requests(mut socket: &Socket, messages: &[u8], reply_count: usize) -> io::Result<()> {
     socket.send(messages)?;
     let mut buffer = [0; MAX_REPLY_BYTES];
     for _ in 0..reply_count {
@@ -79,13 +75,13 @@ pub(super) fn send_requests(
 }
 
 /// Returns the type and the body of the first message.
-pub(super) fn split_message(datagram: &[u8]) -> Option<(i32, &[u8])> {
+pub fn split_message(datagram: &[u8]) -> Option<(i32, &[u8])> {
     let &[a, b, c, d, low, high] = datagram.first_chunk()?;
     let body = datagram.get(HEADER_BYTES..u32::from_ne_bytes([a, b, c, d]) as usize)?;
     Some((u16::from_ne_bytes([low, high]).into(), body))
 }
 
-pub(super) fn find_attribute(mut attributes: &[u8], expected_kind: u16) -> Option<&[u8]> {
+pub fn find_attribute(mut attributes: &[u8], expected_kind: u16) -> Option<&[u8]> {
     loop {
         let &[a, b, c, d] = attributes.first_chunk()?;
         let length = usize::from(u16::from_ne_bytes([a, b]));

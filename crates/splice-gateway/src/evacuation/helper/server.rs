@@ -198,6 +198,10 @@ impl Helper<'_> {
             }
             BatchCall::Import(records, keepalive_interval) => {
                 set_fenced(true)?;
+                // `wait_for_import` fails if a remaining entry makes the firewall drop a segment.
+                if let Err(error) = splice_net_admin::delete_conntrack_entries(flows) {
+                    tracing::warn!(%error, "cannot delete the conntrack entries of a batch");
+                }
                 let import_socket = |record: &SocketRecord| {
                     let socket = tcp::import_socket(record, keepalive_interval, &tap)?;
                     tcp::wait_for_import(&socket, record).map(|()| socket.into())

@@ -210,6 +210,13 @@ define_layouts! {
         outbound_connection_counts: std::collections::BTreeMap<ServiceId, u64>,
         #[serde(with = "As::<crate::Since5>")]
         peer_address: Option<SocketAddr>,
+        #[serde(with = "As::<crate::Since5<Option<Stored>>>")]
+        addressing: Option<GatewayAddressing>,
+    }
+
+    struct GatewayAddressing {
+        movable_ips: Vec<std::net::IpAddr>,
+        is_evacuating: bool,
     }
 
     struct ListenError {

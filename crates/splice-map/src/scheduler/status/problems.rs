@@ -1,5 +1,6 @@
 //! The list of problems in the cluster's status.
 
+mod addressing;
 mod zones;
 
 use std::{
@@ -42,6 +43,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     list.check_zones(status, observation);
     status.gateways.iter().for_each(|gateway| list.check_gateway(gateway, map));
     list.check_groups(&status.gateways, map);
+    list.check_movable_ips(&status.gateways);
     status.hosts.iter().for_each(|host| list.check_host(host));
     list.check_services(status, map);
     list.check_replicas(observation);

@@ -1,0 +1,32 @@
+//! The problems with the public addresses that evacuations move.
+
+use std::collections::BTreeMap;
+
+use splice_api::{Gateway, GatewayAddressing, ProblemKind, Severity::Critical};
+
+use super::ProblemList;
+
+impl ProblemList {
+    pub(super) fn check_movable_ips(&mut self, gateways: &[Gateway]) {
+        let mut first_owners = BTreeMap::new();
+        for (Gateway { name, .. }, addressing) in iter_addressings(gateways) {
+            for ip in addressing.movable_ips.iter().filter(|_| !addressing.is_evacuating) {
+                let first = *first_owners.entry(ip).or_insert(name);
+                if first != name {
+                    let message = format!(
+                        "gateways {first} and {name} both have {ip}: evacuate the one that gets \
+                         no packets for it, with --to the other"
+                    );
+                    let kind = ProblemKind::DuplicateAddress;
+                    self.add_problem(Critical, kind, &ip.to_string(), message);
+                }
+            }
+        }
+    }
+}
+
+/// Yields the live gateways that have an `[evacuation]` table.
+fn iter_addressings(gateways: &[Gateway]) -> impl Iterator<Item = (&Gateway, &GatewayAddressing)> {
+    let live_gateways = gateways.iter().filter(|gateway| gateway.is_live);
+    live_gateways.filter_map(|it| Some((it, it.load.as_ref()?.addressing.as_ref()?)))
+}
