@@ -10,7 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    LegEnd, Network, SessionId, SocketKey,
+    GatewayContact, LegEnd, Network, SessionId, SocketKey,
     link::BufferedLink,
     message::{Notice, Refusal, Timeouts, decode_payload},
     relay::{Relay, SocketState, Step},
@@ -50,7 +50,11 @@ pub(super) enum EndpointEvent {
     Refused(Refusal),
     /// The instance's process has ended.
     Closed,
+    /// The gateway names the target of its evacuation, or the instance echoes that.
+    NextGateway(GatewayContact),
     Opened(StreamId),
+    /// A deferred leg may start.
+    Resumed(StreamId),
     Connected(StreamId),
     /// A stream was aborted before its leg was connected.
     ConnectFailed(StreamId, AbortReason),
@@ -276,6 +280,10 @@ impl Endpoint {
                     self.tunnel.handle_acknowledgement(position)?
                 }
                 LinkMessage::Skip(byte_count) => link.skip_input(byte_count),
+                LinkMessage::Ping if !payload.is_empty() => {
+                    let gateway = decode_payload(payload).ok_or(malformed)?;
+                    self.events.push_back(EndpointEvent::NextGateway(gateway));
+                }
                 LinkMessage::Ping if is_blocked => {}
                 LinkMessage::Ping => link.send_acknowledgement(Some(&mut self.tunnel)),
                 LinkMessage::Standby => {

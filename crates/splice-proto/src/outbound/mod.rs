@@ -19,4 +19,6 @@ pub use client::{ClientEvent, ClientImage, Flow, GatewayContact, SessionClient, 
 pub use destination::{Destination, ParseDestinationError, is_listed};
 pub use message::{ConnectFailure, Keepalive, Owner, SessionId};
 pub use network::{Network, SocketKey};
-pub use server::{LegEnd, LegRecord, ServiceAccess, SessionServer, SessionState};
+pub use server::{
+    LegEnd, LegRecord, ServiceAccess, SessionServer, SessionState, StagingError, TransitSession,
+};

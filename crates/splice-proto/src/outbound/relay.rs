@@ -42,6 +42,8 @@ pub(super) struct Relay {
     pub abort_cause: Option<LegEnd>,
     /// The socket is reset or has timed out. The stream is aborted after the remaining input.
     socket_failure: Option<LegEnd>,
+    /// It is `Connecting`, but an evacuation has delayed or closed its socket.
+    pub is_deferred: bool,
     /// While the relay only waits for its last bytes: when they last moved, and how many are left.
     #[serde(skip)]
     progress: Option<(Instant, usize)>,
@@ -97,6 +99,7 @@ impl Relay {
             has_input_ended: false,
             abort_cause: None,
             socket_failure: None,
+            is_deferred: false,
             progress: None,
             start_time: None,
             timer: None,
@@ -131,6 +134,9 @@ impl Relay {
         buffer: &mut [u8],
         now: Instant,
     ) -> Step {
+        if self.is_deferred {
+            return self.abort_cause.map_or(Step::AfterEvent, Step::Never);
+        }
         if self.socket == SocketState::Connecting {
             match (self.abort_cause, network.poll_connected(key).map_err(|error| error.kind())) {
                 (Some(cause), _) => return Step::Never(cause),

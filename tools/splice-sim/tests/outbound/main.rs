@@ -2,6 +2,7 @@
 //!
 //! `SEEDS=1000..50000 cargo test --release -p splice-sim --test outbound` runs other seeds.
 
+mod evacuations;
 mod moves;
 mod network;
 mod peer;
@@ -31,6 +32,13 @@ enum Faults {
     Losses,
 }
 
+/// Whether a gateway is also evacuated, again and again.
+#[derive(Clone, Copy, PartialEq)]
+enum Evacuations {
+    Never,
+    Repeated,
+}
+
 impl World {
     fn inject_fault(&mut self, faults: Faults) {
         let (index, choice) =
@@ -50,7 +58,8 @@ impl World {
             }
             160..166
                 if !self.paused_gateways.contains(&index)
-                    && !self.stale_gateways.contains(&index) =>
+                    && !self.stale_gateways.contains(&index)
+                    && (self.evacuation.is_none() || self.gateways[index].is_none()) =>
             {
                 self.publish_access();
                 let mut successor = Process::new(Machine::Gateway(index), SessionServer::new);
@@ -72,6 +81,7 @@ impl World {
             171..173 => self.end_outages(),
             173 if faults == Faults::Losses => {
                 self.gateways[index].take().iter_mut().for_each(|it| it.kill(&mut self.internet));
+                self.handle_gateway_crash(index);
                 self.last_excused_port = self.get_last_port();
             }
             174 if faults == Faults::Losses && self.current_move.is_none() => self.take_over(),
@@ -101,12 +111,15 @@ impl World {
     }
 }
 
-/// Returns the number of completed moves, and of the bytes that the program has checked.
-fn run_seed(seed: u64, faults: Faults) -> (u32, usize) {
+/// Returns the number of completed moves, of the bytes that the program has checked, and of evacuated legs.
+fn run_seed(seed: u64, faults: Faults, evacuations: Evacuations) -> (u32, usize, usize) {
     let mut world = World::new(seed);
     world.publish_access();
     for index in 1..=FAULT_STEP_COUNT {
         world.inject_fault(faults);
+        if evacuations == Evacuations::Repeated && world.internet.random.random_bool(0.15) {
+            world.advance_evacuation();
+        }
         if index % OUTAGE_STEP_COUNT == 0 {
             world.end_outages();
         }
@@ -115,6 +128,7 @@ fn run_seed(seed: u64, faults: Faults) -> (u32, usize) {
     if let Some(current) = world.current_move.take() {
         world.abort_move(current.target);
     }
+    world.cancel_evacuation();
     for (index, gateway) in world.gateways.iter_mut().enumerate() {
         gateway.get_or_insert_with(|| Process::new(Machine::Gateway(index), SessionServer::new));
     }
@@ -133,42 +147,55 @@ fn run_seed(seed: u64, faults: Faults) -> (u32, usize) {
         let holder = (&world.holder.process.table, &world.holder.process.budget);
         gateways.chain([holder]).all(|(table, budget)| table.is_empty() && budget.used() == 0)
     });
-    (world.completed_move_count, world.programs.values().map(|it| it.received_bytes).sum())
+    let byte_count = world.programs.values().map(|it| it.received_bytes).sum();
+    (world.completed_move_count, byte_count, world.evacuated_leg_count)
 }
 
-fn run_seeds(faults: Faults) {
+fn run_seeds(faults: Faults, evacuations: Evacuations) {
     let parse_range = |text: String| {
         let (start, end) = text.split_once("..").expect("SEEDS is START..END");
         start.parse().unwrap()..end.parse().unwrap()
     };
     let seeds: Range<u64> = std::env::var("SEEDS").map_or(0..40, parse_range);
-    let (mut move_count, mut byte_count) = (0, 0);
+    let (mut move_count, mut byte_count, mut leg_count) = (0, 0, 0);
     for seed in seeds.clone() {
-        let counts =
-            catch_unwind(|| run_seed(seed, faults)).unwrap_or_else(|_| panic!("seed {seed} fails"));
+        let counts = catch_unwind(|| run_seed(seed, faults, evacuations))
+            .unwrap_or_else(|_| panic!("seed {seed} fails"));
         (move_count, byte_count) = (move_count + counts.0 as usize, byte_count + counts.1);
+        leg_count += counts.2;
     }
-    println!("{move_count} moves, {byte_count} bytes");
+    println!("{move_count} moves, {byte_count} bytes, {leg_count} evacuated legs");
+    assert!(evacuations == Evacuations::Never || leg_count > 5 * seeds.clone().count());
     assert!(move_count > 5 * seeds.clone().count() && byte_count > 50_000 * seeds.count());
 }
 
 #[test]
 fn moves_and_upgrades_keep_every_byte() {
-    run_seeds(Faults::Brief);
+    run_seeds(Faults::Brief, Evacuations::Never);
 }
 
 #[test]
 fn pauses_and_partitions_reset_nothing() {
-    run_seeds(Faults::Outages);
+    run_seeds(Faults::Outages, Evacuations::Never);
 }
 
 #[test]
 fn crashes_and_takeovers_alter_nothing() {
-    run_seeds(Faults::Losses);
+    run_seeds(Faults::Losses, Evacuations::Never);
+}
+
+#[test]
+fn evacuations_reset_nothing_during_moves_and_outages() {
+    run_seeds(Faults::Outages, Evacuations::Repeated);
+}
+
+#[test]
+fn evacuations_alter_nothing_during_crashes_and_takeovers() {
+    run_seeds(Faults::Losses, Evacuations::Repeated);
 }
 
 /// The gateway of three connects is lost in the last turn before a pause.
 #[test]
 fn connect_that_fails_just_before_a_pause_is_repeated() {
-    run_seed(633, Faults::Losses);
+    run_seed(633, Faults::Losses, Evacuations::Never);
 }

@@ -20,6 +20,8 @@ pub type SocketIndex = usize;
 pub enum Machine {
     Host(usize),
     Gateway(usize),
+    /// A leg between two gateways. Nothing reaches or leaves it.
+    Transit,
     Destination,
 }
 
@@ -152,7 +154,8 @@ impl Internet {
 
     fn is_reachable(&self, index: SocketIndex) -> bool {
         let machines = [index, index ^ 1].map(|it| self.sockets[it].machine);
-        machines[0] == machines[1] || machines.iter().all(|it| !self.isolated_machines.contains(it))
+        let is_isolated = |it| it == &Machine::Transit || self.isolated_machines.contains(it);
+        machines[0] == machines[1] || !machines.iter().any(is_isolated)
     }
 
     fn deliver_from(&mut self, index: SocketIndex) {

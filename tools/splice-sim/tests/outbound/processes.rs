@@ -17,6 +17,8 @@ pub struct Process<Core> {
     pub budget: Budget,
     /// It has been called since its last turn.
     pub is_woken: bool,
+    /// The map that a gateway has applied fences the ports up to this one.
+    pub last_fenced_port: u16,
 }
 
 pub type Gateway = Process<SessionServer>;
@@ -31,7 +33,7 @@ impl<Core> Process<Core> {
         let budget = Budget::for_gateway(1 << 20);
         let core =
             create_core(Arc::new(Settings { max_window: 20_000, ..Settings::new(budget.clone()) }));
-        Self { core, machine, table: BTreeMap::new(), budget, is_woken: true }
+        Self { core, machine, table: BTreeMap::new(), budget, is_woken: true, last_fenced_port: 0 }
     }
 
     pub fn split<'a>(

@@ -16,6 +16,7 @@ use splice_proto::{
 };
 
 use crate::{
+    evacuations::Evacuation,
     moves::Move,
     network::{CLOSED_PORT, Dial, Internet, Machine},
     peer::{Peer, Script},
@@ -53,7 +54,14 @@ pub struct World {
     /// No gateway that has the current map has a leg for a port up to this one.
     pub last_fenced_port: u16,
     pub completed_move_count: u32,
+    pub evacuation: Option<Evacuation>,
+    pub evacuated_leg_count: usize,
     link_count: u64,
+}
+
+pub fn describe_gateway(index: usize) -> GatewayContact {
+    let address = (Ipv4Addr::LOCALHOST, index as u16).into();
+    GatewayContact { name: format!("g{index}"), address, is_available: true }
 }
 
 pub fn create_sidecar(access: &mut ServiceAccess) -> Sidecar {
@@ -62,11 +70,6 @@ pub fn create_sidecar(access: &mut ServiceAccess) -> Sidecar {
     let owner = Owner { instance_id: InstanceId(epoch.0.into()), generation, epoch };
     access.instances.push(owner.instance_id);
     let mut process = Process::new(Machine::Host(epoch.0 as usize), SessionClient::new);
-    let describe_gateway = |index: u16| GatewayContact {
-        name: format!("g{index}"),
-        address: (Ipv4Addr::LOCALHOST, index).into(),
-        is_available: true,
-    };
     process.core.handle_view(owner, (0..2).map(describe_gateway).collect());
     Sidecar { process, owner }
 }
@@ -101,6 +104,8 @@ impl World {
             last_excused_port: 0,
             last_fenced_port: 0,
             completed_move_count: 0,
+            evacuation: None,
+            evacuated_leg_count: 0,
             link_count: 0,
         }
     }
@@ -132,18 +137,25 @@ impl World {
 
     /// Lets the gateways that follow the map apply it.
     pub fn publish_access(&mut self) {
-        for (index, gateway) in self.gateways.iter_mut().enumerate() {
+        for index in 0..self.gateways.len() {
             let is_following =
                 !self.paused_gateways.contains(&index) && !self.stale_gateways.contains(&index);
-            let Some(gateway) = gateway.as_mut().filter(|_| is_following) else { continue };
+            let Some(gateway) = self.gateways[index].as_mut().filter(|_| is_following) else {
+                continue;
+            };
+            gateway.last_fenced_port = self.last_fenced_port;
             let (server, mut network) = gateway.split(&mut self.internet);
             server.update_service(&mut network, SERVICE_ID, self.access.clone(), self.now);
-            for peer in
-                self.destinations.iter().filter(|it| it.script.port <= self.last_fenced_port)
-            {
-                let leg = &self.internet.sockets[peer.socket ^ 1];
-                assert!(leg.is_closed || leg.machine != gateway.machine, "a fenced leg is open");
-            }
+            self.check_fenced_legs(index);
+        }
+    }
+
+    pub fn check_fenced_legs(&self, index: usize) {
+        let Some(gateway) = &self.gateways[index] else { return };
+        for peer in self.destinations.iter().filter(|it| it.script.port <= gateway.last_fenced_port)
+        {
+            let leg = &self.internet.sockets[peer.socket ^ 1];
+            assert!(leg.is_closed || leg.machine != gateway.machine, "a fenced leg is open");
         }
     }
 

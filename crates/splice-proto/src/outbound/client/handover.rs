@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientEvent, Flow, GatewayContact, Mode, SessionClient, get_flow,
+    redirect::NextGateway,
     session::{LinkStep, Session},
 };
 use crate::{
@@ -41,6 +42,7 @@ pub struct ClientImage(Vec<SessionImage>);
 #[derive(Serialize, Deserialize)]
 struct SessionImage {
     gateway: GatewayContact,
+    next_gateway: Option<GatewayContact>,
     timeouts: Timeouts,
     detached_duration: Duration,
     /// The source has streams there, and reaches the gateway.
@@ -87,7 +89,7 @@ impl SessionClient {
     /// With `is_forced`, the target need not reach the gateways.
     pub fn export_image(&self, is_forced: bool, freeze_time: Instant) -> ClientImage {
         let export_session =
-            |Session { endpoint, gateway, timeouts, detach_time, .. }: &Session| {
+            |Session { endpoint, gateway, next_gateway, timeouts, detach_time, .. }: &Session| {
                 let is_answering = endpoint.is_attached()
                     && endpoint
                         .link
@@ -95,6 +97,7 @@ impl SessionClient {
                         .is_some_and(|it| freeze_time < it.link.last_input + MAX_ANSWER_AGE);
                 SessionImage {
                     gateway: gateway.clone(),
+                    next_gateway: next_gateway.as_ref().map(|it| it.contact.clone()),
                     timeouts: *timeouts,
                     detached_duration: detach_time
                         .map_or(Duration::ZERO, |time| freeze_time - time),
@@ -146,8 +149,21 @@ impl SessionClient {
     ) -> Result<Option<GatewayContact>, CheckpointError> {
         let (mut standby_sessions, mut unreachable_gateway) =
             (std::mem::take(&mut self.sessions), None);
-        for SessionImage { gateway, timeouts, detached_duration, needs_link, endpoint } in images {
-            let (id, standby) = (endpoint.id, standby_sessions.remove(&endpoint.id));
+        for image in images {
+            let SessionImage {
+                gateway,
+                next_gateway,
+                timeouts,
+                detached_duration,
+                needs_link,
+                endpoint,
+            } = image;
+            let id = endpoint.id;
+            // An evacuation may have moved the session since its contact was sent.
+            let standby = standby_sessions.remove(&id).filter(|it| it.gateway.name == gateway.name);
+            if standby.is_none() {
+                network.close(SocketKey::Link(id), false);
+            }
             if needs_link && standby.as_ref().is_some_and(|it| self.has_standby_failed(it, now)) {
                 unreachable_gateway = Some(gateway.clone());
             }
@@ -157,6 +173,7 @@ impl SessionClient {
             session.endpoint = Endpoint::import_state(endpoint, &self.settings, now)?;
             (session.endpoint.link, session.is_new, session.timeouts) = (link, false, timeouts);
             session.detach_time = now.checked_sub(detached_duration).or(Some(now));
+            session.next_gateway = next_gateway.map(NextGateway::new);
             if session.endpoint.is_ended {
                 session.endpoint.close_link(network);
             }

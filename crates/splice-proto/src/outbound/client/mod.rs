@@ -1,6 +1,7 @@
 //! A process's end of its sessions: which gateway gets a new connection, and that connection's start.
 
 mod handover;
+mod redirect;
 mod session;
 
 use std::{
@@ -48,6 +49,15 @@ pub struct GatewayContact {
     pub address: SocketAddr,
     /// False if it is draining or silent. It then gets a new leg only if no other gateway answers.
     pub is_available: bool,
+}
+
+impl GatewayContact {
+    fn apply_view(&mut self, gateways: &[Self]) {
+        match gateways.iter().find(|it| it.name == self.name) {
+            Some(current) => self.clone_from(current),
+            None => self.is_available = false,
+        }
+    }
 }
 
 /// What a [`SessionClient`] tells its driver.
@@ -122,11 +132,9 @@ impl SessionClient {
     /// Applies what control says. A session follows a new address of its gateway.
     pub fn handle_view(&mut self, owner: Owner, gateways: Vec<GatewayContact>) {
         (self.owner, self.gateways) = (Some(owner), gateways);
-        for Session { gateway, .. } in self.sessions.values_mut() {
-            match self.gateways.iter().find(|it| it.name == gateway.name) {
-                Some(current) => gateway.clone_from(current),
-                None => gateway.is_available = false,
-            }
+        for Session { gateway, next_gateway, .. } in self.sessions.values_mut() {
+            gateway.apply_view(&self.gateways);
+            next_gateway.iter_mut().for_each(|it| it.contact.apply_view(&self.gateways));
         }
     }
 

@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{ClientEvent, FALLBACK_DELAY, GatewayContact, Mode, SessionClient};
+use super::{
+    ClientEvent, FALLBACK_DELAY, GatewayContact, Mode, SessionClient, redirect::NextGateway,
+};
 use crate::{
     frame::LinkMessage,
     outbound::{
@@ -32,6 +34,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct Session {
     pub endpoint: Endpoint,
     pub gateway: GatewayContact,
+    pub next_gateway: Option<NextGateway>,
     /// The gateway has never attached it, so it has no stream.
     pub is_new: bool,
     /// The gateway's, once it has sent them.
@@ -74,6 +77,7 @@ impl Session {
         Self {
             endpoint: Endpoint::new(id, Side::Instance, settings, now),
             gateway,
+            next_gateway: None,
             is_new: true,
             timeouts: Timeouts { link_ms, tunnel_ms },
             link_step: LinkStep::Waiting(now),
@@ -112,6 +116,13 @@ impl Session {
         link_time.into_iter().chain(endpoint_time).min()
     }
 
+    fn get_dialled_gateway(&self) -> &GatewayContact {
+        self.next_gateway
+            .as_ref()
+            .filter(|it| it.is_dialled)
+            .map_or(&self.gateway, |it| &it.contact)
+    }
+
     fn get_link_timeout(&self) -> Duration {
         Duration::from_millis(self.timeouts.link_ms.into())
     }
@@ -136,7 +147,7 @@ impl Session {
         let key = SocketKey::Link(self.endpoint.id);
         if matches!(self.link_step, LinkStep::Waiting(time) if time <= now) {
             self.link_step = LinkStep::Dialling(now + dial_timeout);
-            network.dial_gateway(key, &self.gateway)?;
+            network.dial_gateway(key, self.get_dialled_gateway())?;
         }
         if let LinkStep::Dialling(deadline) = self.link_step {
             if !network.poll_connected(key)? {
@@ -260,12 +271,24 @@ impl SessionClient {
                     (session.timeouts, session.link_step) = (timeouts, LinkStep::Accepted);
                     (session.failure_count, session.refusal_time) = (0, None);
                     session.detach_time.take_if(|_| self.mode == Mode::Standby);
+                    if let Some(next) = session.next_gateway.take_if(|it| it.is_dialled) {
+                        session.gateway = next.contact;
+                        session.gateway.apply_view(&self.gateways);
+                    }
+                }
+                EndpointEvent::NextGateway(contact) => {
+                    if let Some(it) = &mut session.endpoint.link {
+                        it.link.send_with_payload(LinkMessage::Ping, &encode_payload(&contact));
+                    }
+                    session.next_gateway = Some(NextGateway::new(contact));
                 }
                 // A standby link proves nothing about the session that the image will have.
                 EndpointEvent::Refused(refusal)
                     if refusal == Refusal::Unavailable
                         || session.is_new
-                        || self.mode != Mode::Active =>
+                        || self.mode != Mode::Active
+                        || (refusal == Refusal::UnknownSession
+                            && session.next_gateway.is_some()) =>
                 {
                     self.fail_link(network, id, &io::Error::other(refusal), now);
                 }
@@ -287,7 +310,8 @@ impl SessionClient {
         network.close(SocketKey::Link(id), false);
         session.endpoint.link = None;
         let detach_time = *session.detach_time.get_or_insert(now);
-        let delay = match session.link_step {
+        let was_accepted = session.link_step == LinkStep::Accepted;
+        let mut delay = match session.link_step {
             LinkStep::Waiting(_) => return,
             LinkStep::Closing => return session.endpoint.is_ended = true,
             LinkStep::Accepted => Duration::ZERO,
@@ -296,18 +320,34 @@ impl SessionClient {
                 MIN_REDIAL_DELAY * (1 << session.failure_count.min(8))
             }
         };
+        let is_refused = error.kind() == io::ErrorKind::ConnectionRefused;
+        let is_next_dialled = session.next_gateway.as_ref().is_some_and(|it| it.is_dialled);
+        if !is_next_dialled {
+            session.refusal_time = is_refused.then(|| session.refusal_time.unwrap_or(now));
+        }
+        let has_exited = is_refused
+            && (is_next_dialled
+                || session.refusal_time.is_some_and(|time| time + REFUSED_DIAL_TIMEOUT <= now));
+        let is_unknown =
+            error.get_ref().and_then(|it| it.downcast_ref()) == Some(&Refusal::UnknownSession);
+        let mut is_lost = has_exited;
+        // The end of an accepted link may be the export, whose outcome its gateway knows first.
+        if let Some(next) = session.next_gateway.as_mut().filter(|_| !was_accepted || is_unknown) {
+            is_lost = next.record_failure(has_exited || is_unknown);
+            delay = if next.is_dialled { Duration::ZERO } else { delay };
+        }
         session.link_step = LinkStep::Waiting(now + delay.min(MAX_REDIAL_DELAY));
-        if session.failure_count == 1 {
+        if session.failure_count == 1 && !(is_unknown && session.next_gateway.is_some()) {
             let (gateway_name, reason) = (session.gateway.name.clone(), error.to_string());
             self.events.push_back(ClientEvent::DialFailed { gateway_name, reason });
         }
-        session.refusal_time = (error.kind() == io::ErrorKind::ConnectionRefused)
-            .then(|| session.refusal_time.unwrap_or(now));
         if self.mode != Mode::Active || session.is_new {
             return;
         }
         let tunnel_ms = session.timeouts.tunnel_ms;
-        if session.refusal_time.is_some_and(|time| time + REFUSED_DIAL_TIMEOUT <= now) {
+        if is_lost && is_unknown {
+            self.end_session(network, id, error);
+        } else if is_lost {
             self.end_session(network, id, &"the gateway's process has ended");
         } else if detach_time + Duration::from_millis(tunnel_ms.into()) <= now {
             self.end_session(

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LegEnd, ServiceEntry, SessionServer};
+use super::{LegEnd, ServiceEntry, SessionServer, session::Session};
 use crate::{
     id::{Epoch, Generation, InstanceId, ServiceId},
     outbound::{
@@ -36,6 +36,14 @@ impl ServiceAccess {
     fn is_fenced(&self, owner: Owner) -> bool {
         !self.instances.contains(&owner.instance_id) && owner.epoch <= self.last_epoch
     }
+
+    /// Returns whether no instance may attach `session` again.
+    pub(super) fn is_replaced(&self, session: &Session) -> bool {
+        self.is_fenced(session.owner)
+            && (session.owner.generation < self.generation
+                || session.failover_count != self.failover_count
+                || session.owner.epoch > self.holder_epoch)
+    }
 }
 
 impl SessionServer {
@@ -53,15 +61,23 @@ impl SessionServer {
         now: Instant,
     ) {
         let sessions = self.services.remove(&service_id).map(|it| it.sessions).unwrap_or_default();
-        let mut replaced_ids = Vec::new();
-        for &id in &sessions {
+        self.services.insert(service_id, ServiceEntry { access, is_deleted: false, sessions });
+        self.apply_fences(network, service_id, now);
+    }
+
+    pub(super) fn apply_fences(
+        &mut self,
+        network: &mut impl Network,
+        service_id: ServiceId,
+        now: Instant,
+    ) {
+        let (ServiceEntry { access, sessions, .. }, mut replaced_ids) =
+            (&self.services[&service_id], Vec::new());
+        for &id in sessions {
             let Some(session) = self.sessions.get_mut(&id) else { continue };
             if !access.is_fenced(session.owner) {
                 session.failover_count = access.failover_count;
-            } else if session.owner.generation < access.generation
-                || session.failover_count != access.failover_count
-                || session.owner.epoch > access.holder_epoch
-            {
+            } else if access.is_replaced(session) {
                 replaced_ids.push(id);
             } else {
                 // The process may have moved to a target that has not attached yet.
@@ -69,7 +85,6 @@ impl SessionServer {
                 self.ready_sessions.insert(id);
             }
         }
-        self.services.insert(service_id, ServiceEntry { access, is_deleted: false, sessions });
         for id in replaced_ids {
             self.reset_session(network, id, LegEnd::Fenced, now);
         }
@@ -105,7 +120,8 @@ impl SessionServer {
                         && it.access.instances.contains(&hello.owner.instance_id)
                         && it.sessions.len() < MAX_SERVICE_SESSION_COUNT
                 });
-                (is_admitted && !self.drain.is_closing()).then_some(()).ok_or(Refusal::Unavailable)
+                let is_leaving = self.drain.is_closing() || self.next_gateway.is_some();
+                (is_admitted && !is_leaving).then_some(()).ok_or(Refusal::Unavailable)
             }
         }
     }

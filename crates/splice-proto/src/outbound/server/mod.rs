@@ -2,6 +2,7 @@
 
 mod access;
 mod drain;
+mod evacuation;
 mod session;
 mod standby;
 mod transfer;
@@ -15,12 +16,15 @@ use std::{
 
 pub use access::ServiceAccess;
 use drain::Drain;
+pub use evacuation::{StagingError, TransitSession};
 use serde::{Deserialize, Serialize};
 use session::Session;
 use standby::StandbyLink;
 pub use transfer::SessionState;
 
-use super::{ConnectFailure, Destination, Network, SessionId, SocketKey, link::READ_QUANTUM};
+use super::{
+    ConnectFailure, Destination, GatewayContact, Network, SessionId, SocketKey, link::READ_QUANTUM,
+};
 use crate::{
     id::{Epoch, InstanceId, ServiceId},
     settings::Settings,
@@ -41,6 +45,11 @@ pub struct SessionServer {
     /// Each session's next turn.
     timers: BTreeSet<(Instant, SessionId)>,
     drain: Drain,
+    /// The target of this gateway's evacuation.
+    next_gateway: Option<GatewayContact>,
+    is_deferring_legs: bool,
+    /// The sessions that are exported or staged, and whose batch is undecided.
+    transit_ids: BTreeSet<SessionId>,
     records: Vec<LegRecord>,
     opened_count: u64,
     buffer: Box<[u8]>,
@@ -116,6 +125,9 @@ impl SessionServer {
             ready_standby_links,
             timers,
             drain,
+            next_gateway: None,
+            is_deferring_legs: false,
+            transit_ids: BTreeSet::new(),
             records,
             opened_count: 0,
             buffer: vec![0; READ_QUANTUM].into(),

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Instant};
 
-use super::{LegEnd, LegRecord, SessionServer};
+use super::{LegEnd, LegRecord, SessionServer, evacuation::Announcement};
 use crate::{
     id::{ServiceId, StreamId},
     outbound::{
@@ -23,6 +23,7 @@ pub(super) struct Session {
     pub failover_count: u32,
     /// When the last link ended.
     pub detach_time: Instant,
+    pub announcement: Announcement,
     /// Its entry in the server's timers.
     timer: Option<Instant>,
 }
@@ -37,7 +38,8 @@ impl Session {
         now: Instant,
     ) -> Self {
         let endpoint = Endpoint::new(id, Side::Gateway, settings, now);
-        Self { endpoint, service_id, owner, failover_count, detach_time: now, timer: None }
+        let (announcement, timer) = Default::default();
+        Self { endpoint, service_id, owner, failover_count, detach_time: now, announcement, timer }
     }
 
     pub fn detach_link(&mut self, network: &mut impl Network, now: Instant) {
@@ -74,6 +76,7 @@ impl SessionServer {
             }
         }
         self.handle_session_events(network, id, now);
+        self.announce_next_gateway(id);
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.endpoint.run_relays(network, &mut self.buffer, now);
         if session.endpoint.write_link(network).is_err() {
@@ -107,21 +110,26 @@ impl SessionServer {
             self.timers.remove(&(time, id));
         }
         if session.endpoint.is_ended && session.endpoint.relays.is_empty() {
-            return self.remove_session(id);
+            self.remove_session(id);
+            return;
         }
         let times = [session.get_expiry(&self.settings), session.endpoint.get_deadline(now)];
         session.timer = times.into_iter().flatten().min();
         self.timers.extend(session.timer.map(|time| (time, id)));
     }
 
-    pub(super) fn remove_session(&mut self, id: SessionId) {
-        let Some(Session { service_id, .. }) = self.sessions.remove(&id) else { return };
-        if let Some(entry) = self.services.get_mut(&service_id) {
+    pub(super) fn remove_session(&mut self, id: SessionId) -> Option<Session> {
+        let mut session = self.sessions.remove(&id)?;
+        if let Some(time) = session.timer.take() {
+            self.timers.remove(&(time, id));
+        }
+        if let Some(entry) = self.services.get_mut(&session.service_id) {
             entry.sessions.remove(&id);
             if entry.is_deleted {
-                self.remove_service(service_id);
+                self.remove_service(session.service_id);
             }
         }
+        Some(session)
     }
 
     fn handle_session_events(&mut self, network: &mut impl Network, id: SessionId, now: Instant) {
@@ -129,7 +137,20 @@ impl SessionServer {
             && let Some(event) = session.endpoint.events.pop_front()
         {
             match event {
-                EndpointEvent::Opened(stream) => self.start_leg(network, id, stream, now),
+                EndpointEvent::Opened(stream) => {
+                    self.opened_count += 1;
+                    self.start_leg(network, id, stream, now);
+                }
+                EndpointEvent::Resumed(stream) => {
+                    if session.endpoint.relays.get(&stream).is_some_and(|it| it.is_deferred) {
+                        self.start_leg(network, id, stream, now);
+                    }
+                }
+                EndpointEvent::NextGateway(gateway) => {
+                    if self.next_gateway.as_ref() == Some(&gateway) {
+                        session.announcement = Announcement::Confirmed;
+                    }
+                }
                 EndpointEvent::Closed => session.endpoint.end_session(network, LegEnd::ProgramExit),
                 EndpointEvent::Removed(relay, end, offsets) => self.records.push(LegRecord {
                     service_name: self.services[&session.service_id].access.name.clone(),
@@ -170,14 +191,17 @@ impl SessionServer {
             Err(LegEnd::Failed(ConnectFailure::Unavailable))
         } else if leg_count >= service.access.max_connections as usize {
             Err(LegEnd::Failed(ConnectFailure::ConnectionLimit))
+        } else if self.is_deferring_legs {
+            Ok(())
         } else {
             (network.connect(session.endpoint.get_socket_key(stream), address))
                 .map_err(|error| LegEnd::Failed(error.kind().into()))
         };
-        self.opened_count += 1;
         let Some(Session { endpoint, .. }) = self.sessions.get_mut(&id) else { return };
         match (result, endpoint.wake_relay(stream)) {
-            (Ok(()), Some(relay)) => relay.start_time = Some(now),
+            (Ok(()), Some(relay)) => {
+                (relay.start_time, relay.is_deferred) = (Some(now), self.is_deferring_legs)
+            }
             (Err(end), _) => endpoint.remove_relay(network, stream, end),
             (Ok(()), None) => {}
         }

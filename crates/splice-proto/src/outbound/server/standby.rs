@@ -2,12 +2,12 @@
 
 use std::time::Instant;
 
-use super::{SessionServer, session::Session};
+use super::{SessionServer, evacuation::Announcement, session::Session};
 use crate::{
     frame::{Decoded, LinkMessage, Message},
     id::{InstanceId, ServiceId},
     outbound::{
-        Network, SocketKey,
+        Network, SessionId, SocketKey,
         link::BufferedLink,
         message::{Hello, Refusal, SESSION_VERSION, Timeouts, decode_payload, encode_payload},
     },
@@ -20,6 +20,8 @@ pub(super) struct StandbyLink {
     hello: Option<Hello>,
     /// The instance closes the link once it has read the refusal.
     is_refused: bool,
+    /// Its input stays unread until the evacuation of this session is decided.
+    awaited_session: Option<SessionId>,
     /// When the last message arrived that was not refused.
     activity_time: Instant,
 }
@@ -33,7 +35,14 @@ enum Outcome {
 impl StandbyLink {
     pub fn new(peer: (ServiceId, InstanceId), now: Instant) -> Self {
         let link = BufferedLink::new(now);
-        Self { peer, link, hello: None, is_refused: false, activity_time: now }
+        Self {
+            peer,
+            link,
+            hello: None,
+            is_refused: false,
+            awaited_session: None,
+            activity_time: now,
+        }
     }
 
     pub fn get_expiry(&self, settings: &Settings) -> Instant {
@@ -54,7 +63,11 @@ impl SessionServer {
         for number in std::mem::take(&mut self.ready_standby_links) {
             let Some(mut standby) = self.standby_links.remove(&number) else { continue };
             let key = SocketKey::Standby(number);
-            let outcome = match standby.link.read_input(network, key, &mut self.buffer, now) {
+            let result = match standby.awaited_session {
+                Some(id) if self.transit_ids.contains(&id) => Ok(false),
+                _ => standby.link.read_input(network, key, &mut self.buffer, now),
+            };
+            let outcome = match result {
                 Ok(has_more) if now < standby.get_expiry(&self.settings) => {
                     self.ready_standby_links.extend(has_more.then_some(number));
                     self.handle_standby_input(&mut standby, now)
@@ -81,6 +94,12 @@ impl SessionServer {
                 Ok(None) => return Outcome::Waiting,
                 _ => return Outcome::Failed,
             };
+            let hello = standby.hello.or_else(|| decode_payload(payload));
+            standby.awaited_session =
+                hello.map(|it| it.session).filter(|id| self.transit_ids.contains(id));
+            if standby.awaited_session.is_some() {
+                return Outcome::Waiting;
+            }
             standby.activity_time = now;
             match (message, standby.hello) {
                 (LinkMessage::Version(SESSION_VERSION), None) => {
@@ -139,6 +158,9 @@ impl SessionServer {
         network.rename(key, SocketKey::Link(id));
         link.link.attach_tunnel(&mut session.endpoint.tunnel);
         (session.endpoint.link, session.owner) = (Some(link), owner);
+        if session.announcement == Announcement::Sent {
+            session.announcement = Announcement::Unsent;
+        }
         self.ready_sessions.insert(id);
     }
 }

@@ -1,6 +1,9 @@
 //! Moves sessions to the process that replaces this one.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,7 @@ use crate::{
         endpoint::{Endpoint, EndpointState},
         link::{BufferedLink, BufferedLinkState},
     },
+    settings::Settings,
     tunnel::CheckpointError,
 };
 
@@ -28,6 +32,35 @@ pub struct SessionState {
     link: Option<BufferedLinkState>,
 }
 
+impl SessionState {
+    pub(super) fn new(session: &Session, access: ServiceAccess, now: Instant) -> Self {
+        let Session { service_id, owner, failover_count, ref endpoint, .. } = *session;
+        Self {
+            service_id,
+            access,
+            owner,
+            failover_count,
+            detached_duration: now - session.detach_time,
+            endpoint: endpoint.export_state(),
+            link: endpoint.link.as_ref().map(|link| link.export_state(now)),
+        }
+    }
+
+    pub(super) fn into_session(
+        self,
+        settings: &Arc<Settings>,
+        now: Instant,
+    ) -> Result<(Session, ServiceAccess), CheckpointError> {
+        let Self { service_id, access, owner, failover_count, .. } = self;
+        let id = self.endpoint.id;
+        let mut session = Session::new(id, service_id, owner, failover_count, settings, now);
+        session.endpoint = Endpoint::import_state(self.endpoint, settings, now)?;
+        session.endpoint.link = self.link.map(|link| BufferedLink::import_state(link, now));
+        session.detach_time = now.checked_sub(self.detached_duration).unwrap_or(now);
+        Ok((session, access))
+    }
+}
+
 impl SessionServer {
     /// Copies each session, and lists its sockets. Afterwards, either continue as before, or use
     /// neither this server nor those sockets again. The instances redial their standby links.
@@ -36,21 +69,12 @@ impl SessionServer {
         now: Instant,
     ) -> impl Iterator<Item = (SessionState, Vec<SocketKey>)> {
         self.sessions.values().map(move |session| {
-            let Session { service_id, owner, failover_count, ref endpoint, .. } = *session;
-            let state = SessionState {
-                service_id,
-                access: self.services[&service_id].access.clone(),
-                owner,
-                failover_count,
-                detached_duration: now - session.detach_time,
-                endpoint: endpoint.export_state(),
-                link: endpoint.link.as_ref().map(|link| link.export_state(now)),
-            };
-            let legs = endpoint.relays.keys().map(|&stream| endpoint.get_socket_key(stream));
-            (
-                state,
-                legs.chain(endpoint.link.as_ref().map(|_| SocketKey::Link(endpoint.id))).collect(),
-            )
+            let (endpoint, access) =
+                (&session.endpoint, &self.services[&session.service_id].access);
+            let relays = endpoint.relays.iter().filter(|(_, relay)| !relay.is_deferred);
+            let legs = relays.map(|(&stream, _)| endpoint.get_socket_key(stream));
+            let link = endpoint.link.as_ref().map(|_| SocketKey::Link(endpoint.id));
+            (SessionState::new(session, access.clone(), now), legs.chain(link).collect())
         })
     }
 
@@ -60,17 +84,18 @@ impl SessionServer {
         state: SessionState,
         now: Instant,
     ) -> Result<(), CheckpointError> {
-        let SessionState { service_id, access, owner, failover_count, .. } = state;
-        let id = state.endpoint.id;
-        let mut session = Session::new(id, service_id, owner, failover_count, &self.settings, now);
-        session.endpoint = Endpoint::import_state(state.endpoint, &self.settings, now)?;
-        session.endpoint.link = state.link.map(|link| BufferedLink::import_state(link, now));
-        session.detach_time = now.checked_sub(state.detached_duration).unwrap_or(now);
+        let (session, access) = state.into_session(&self.settings, now)?;
+        self.insert_session(session, access);
+        Ok(())
+    }
+
+    pub(super) fn insert_session(&mut self, session: Session, access: ServiceAccess) {
+        let id = session.endpoint.id;
         let create_entry =
             || ServiceEntry { access, is_deleted: true, sessions: Default::default() };
-        self.services.entry(service_id).or_insert_with(create_entry).sessions.insert(id);
+        self.services.entry(session.service_id).or_insert_with(create_entry).sessions.insert(id);
         self.sessions.insert(id, session);
+        self.start_deferred_legs(id);
         self.ready_sessions.insert(id);
-        Ok(())
     }
 }
