@@ -116,6 +116,8 @@ def intercept_helper(gateway: Node, phase: Phase, action: Callable[[], None]) ->
 class Round:
     """One evacuation with one fault."""
 
+    phases = PHASES
+
     def __init__(self, machines: EvacuationLab, source: Node, target: Node, public_ip: str) -> None:
         self.machines, self.lab = machines, machines.lab
         self.source, self.target, self.public_ip = source, target, public_ip
@@ -155,7 +157,7 @@ class Round:
         return result.returncode == 0
 
     def run_evacuation(self, fault: str, victim: Node, phase_name: str, moved: Ledger) -> None:
-        phase = PHASES[phase_name]
+        phase = self.phases[phase_name]
         observed = self.source if phase.is_source else self.target
         with (
             ThreadPoolExecutor() as executor,

@@ -18,6 +18,8 @@ pub(crate) enum Operation {
 pub(crate) enum Condition {
     Equal = 0x15,
     Unequal = 0x55,
+    /// Compares only the lower 32 bits.
+    UnequalWord = 0x56,
 }
 
 #[derive(Clone, Copy)]

@@ -6,7 +6,7 @@ use splice_namespace::network::netlink::{
     Attributes, open_socket, send_requests, start_netfilter_body,
 };
 
-use crate::Flow;
+use crate::{Flow, programs::list_octets};
 
 const COUNT_FILE: &str = "/proc/sys/net/netfilter/nf_conntrack_count";
 
@@ -46,10 +46,7 @@ fn encode_request(flow: &Flow) -> Vec<u8> {
         IpAddr::V4(_) => (libc::AF_INET, [CTA_IP_V4_SRC, CTA_IP_V4_DST]),
         IpAddr::V6(_) => (libc::AF_INET6, [CTA_IP_V6_SRC, CTA_IP_V6_DST]),
     };
-    let add_ip = |ips: Attributes, (kind, ip)| match ip {
-        IpAddr::V4(ip) => ips.add_bytes(kind, &ip.octets()),
-        IpAddr::V6(ip) => ips.add_bytes(kind, &ip.octets()),
-    };
+    let add_ip = |ips: Attributes, (kind, ip)| ips.add_bytes(kind, &list_octets(ip));
     let ips = kinds.into_iter().zip([source.ip(), destination.ip()]);
     let ports = Attributes::default()
         .add_bytes(CTA_PROTO_NUM, &[libc::IPPROTO_TCP as u8])

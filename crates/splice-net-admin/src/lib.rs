@@ -5,6 +5,7 @@
 
 mod addresses;
 mod assembler;
+mod connection_table;
 mod conntrack;
 mod fragments;
 mod packet;
@@ -14,7 +15,8 @@ mod syscalls;
 pub mod tcp;
 
 pub use addresses::{PendingAddresses, count_ownerless_sockets, list_assigned_ips};
+pub use connection_table::ConnectionTable;
 pub use conntrack::delete_conntrack_entries;
 pub use fragments::Reassembler;
-pub use packet::{Flow, PacketKind, classify_frame, encode_datagram};
+pub use packet::{Flow, PacketKind, classify_frame, encode_datagram, find_quoted_flow};
 pub use steering::{FenceTable, Steering};

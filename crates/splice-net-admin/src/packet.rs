@@ -6,7 +6,7 @@ use std::{
 };
 
 use etherparse::{
-    IpHeaders, LaxNetSlice, LaxSlicedPacket, PacketBuilder, PacketBuilderStep, TcpHeader,
+    IpHeaders, IpNumber, LaxNetSlice, LaxSlicedPacket, PacketBuilder, PacketBuilderStep, TcpHeader,
     TcpOptionElement, TransportSlice,
 };
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,24 @@ pub fn classify_frame(frame: &[u8]) -> Option<(IpAddr, PacketKind<'_>)> {
         _ => PacketKind::Other,
     };
     Some((destination_ip, kind))
+}
+
+/// Returns the TCP connection whose segment the ICMP error in `frame` quotes.
+pub fn find_quoted_flow(frame: &[u8]) -> Option<Flow> {
+    let quote = match LaxSlicedPacket::from_ethernet(frame).ok()?.transport? {
+        TransportSlice::Icmpv4(message) => message.payload(),
+        TransportSlice::Icmpv6(message) => message.payload(),
+        _ => return None,
+    };
+    let packet = LaxSlicedPacket::from_ip(quote).ok()?;
+    let (public_ip, client_ip) = get_ips(&packet)?;
+    // The quote may end inside the TCP header.
+    let segment = packet.ip_payload().filter(|it| it.ip_number == IpNumber::TCP)?.payload;
+    let (&[public_port, client_port, ..], _) = segment.as_chunks() else { return None };
+    Some(Flow {
+        client_address: (client_ip, u16::from_be_bytes(client_port)).into(),
+        public_address: (public_ip, u16::from_be_bytes(public_port)).into(),
+    })
 }
 
 /// Returns the frame in which the client of `flow` has sent `payload`.

@@ -8,6 +8,10 @@
 //!                  accept TCP if its flow is not in the set and has an open connection here
 //!                  pass anything else to the TAP device
 //! ```
+//!
+//! [`shared`] has the programs for addresses that gateways share.
+
+pub(crate) mod shared;
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -34,7 +38,7 @@ const TRANSPORT_OFFSET: u8 = 7;
 const SAVED_VALUE: u8 = 8;
 
 /// The mark of a frame from the TAP device. The public ingress clears it.
-const INJECTION_MARK: i32 = 0x5370_6c63;
+pub(crate) const INJECTION_MARK: i32 = 0x5370_6c63;
 const ETHERNET_HEADER_LEN: i32 = 14;
 
 // From linux/bpf.h.
@@ -88,12 +92,16 @@ const FAMILIES: [Family; 2] = [
     },
 ];
 
-/// Returns the key of the segments from `source` to `destination`.
-pub(crate) fn encode_flow_key(source: SocketAddr, destination: SocketAddr) -> [u8; KEY_LEN] {
-    let [source_ip, destination_ip] = [source, destination].map(|address| match address.ip() {
+pub(crate) fn list_octets(ip: IpAddr) -> Vec<u8> {
+    match ip {
         IpAddr::V4(ip) => ip.octets().to_vec(),
         IpAddr::V6(ip) => ip.octets().to_vec(),
-    });
+    }
+}
+
+/// Returns the key of the segments from `source` to `destination`.
+pub(crate) fn encode_flow_key(source: SocketAddr, destination: SocketAddr) -> [u8; KEY_LEN] {
+    let [source_ip, destination_ip] = [source.ip(), destination.ip()].map(list_octets);
     let ports = [source.port(), destination.port()].map(u16::to_be_bytes);
     let tuple = [&source_ip, &destination_ip, ports.as_flattened()].concat();
     let mut key = [0; KEY_LEN];
@@ -113,12 +121,7 @@ pub(crate) fn build_egress_program(keys: BorrowedFd) -> Vec<[u8; 8]> {
     code.copy_register(CONTEXT, 1);
     for family in &FAMILIES {
         let mut next_family = Label::default();
-        code.load_destination(family, &mut next_family, &mut accept);
-        code.load_protocol(family, &mut accept);
-        code.jump_if(RESULT, Unequal, libc::IPPROTO_TCP, &mut accept);
-        code.load_source_and_ports(family, &mut accept);
-        code.find_key(keys);
-        code.jump_if(RESULT, Equal, 0, &mut accept);
+        code.check_fence(family, keys, &mut next_family, &mut accept);
         code.exit_with(TCX_DROP);
         code.bind_label(next_family);
     }
@@ -128,9 +131,9 @@ pub(crate) fn build_egress_program(keys: BorrowedFd) -> Vec<[u8; 8]> {
 }
 
 /// A frame that enters through the public interface passes its firewall rules and reverse-path filter.
-pub(crate) fn build_injection_program(public_index: u32) -> Vec<[u8; 8]> {
+pub(crate) fn build_injection_program(public_index: u32, mark: i32) -> Vec<[u8; 8]> {
     let mut code = Assembler::default();
-    code.apply_constant(Move, 2, INJECTION_MARK);
+    code.apply_constant(Move, 2, mark);
     code.store_register(Size::Word, 1, MARK_OFFSET, 2);
     code.redirect_frame(public_index, BPF_F_INGRESS);
     code.instructions
@@ -138,25 +141,16 @@ pub(crate) fn build_injection_program(public_index: u32) -> Vec<[u8; 8]> {
 
 pub(crate) fn build_ingress_program(keys: BorrowedFd, tap_index: u32) -> Vec<[u8; 8]> {
     let mut code = Assembler::default();
-    let [mut accept, mut steer, mut unmarked] = std::array::from_fn(|_| Label::default());
+    let [mut accept, mut steer] = std::array::from_fn(|_| Label::default());
     code.copy_register(CONTEXT, 1);
-    code.load_memory(Size::Word, RESULT, CONTEXT, MARK_OFFSET);
-    code.jump_if(RESULT, Unequal, INJECTION_MARK, &mut unmarked);
-    code.apply_constant(Move, 2, 0);
-    code.store_register(Size::Word, CONTEXT, MARK_OFFSET, 2);
-    // Argument 2 is `PACKET_HOST`: the frame has the MAC address of another machine.
-    code.call_helper(SKB_CHANGE_TYPE);
-    code.jump_always(&mut accept);
-    code.bind_label(unmarked);
+    code.accept_injected_frame(INJECTION_MARK, &mut accept);
     for family in &FAMILIES {
-        let [mut next_family, mut not_icmp] = std::array::from_fn(|_| Label::default());
+        let mut next_family = Label::default();
         code.load_destination(family, &mut next_family, &mut accept);
         code.find_key(keys);
         code.jump_if(RESULT, Equal, 0, &mut accept);
         code.load_protocol(family, &mut accept);
-        code.jump_if(RESULT, Unequal, family.icmp_protocol, &mut not_icmp);
         code.copy_icmp_error(family, tap_index, &mut accept);
-        code.bind_label(not_icmp);
         code.jump_if(RESULT, Unequal, libc::IPPROTO_TCP, &mut steer);
         code.load_source_and_ports(family, &mut accept);
         code.find_key(keys);
@@ -165,14 +159,47 @@ pub(crate) fn build_ingress_program(keys: BorrowedFd, tap_index: u32) -> Vec<[u8
         code.jump_always(&mut accept);
         code.bind_label(next_family);
     }
-    code.bind_label(accept);
-    code.exit_with(TCX_NEXT);
-    code.bind_label(steer);
-    code.redirect_frame(tap_index, 0);
-    code.instructions
+    code.finish_ingress(accept, steer, tap_index)
 }
 
 impl Assembler {
+    /// Register 1 must still be the context.
+    fn accept_injected_frame(&mut self, mark: i32, accept: &mut Label) {
+        let mut unmarked = Label::default();
+        self.load_memory(Size::Word, RESULT, CONTEXT, MARK_OFFSET);
+        self.jump_if(RESULT, Unequal, mark, &mut unmarked);
+        self.apply_constant(Move, 2, 0);
+        self.store_register(Size::Word, CONTEXT, MARK_OFFSET, 2);
+        // Argument 2 is `PACKET_HOST`: the frame has the MAC address of another machine.
+        self.call_helper(SKB_CHANGE_TYPE);
+        self.jump_always(accept);
+        self.bind_label(unmarked);
+    }
+
+    fn finish_ingress(mut self, accept: Label, steer: Label, tap_index: u32) -> Vec<[u8; 8]> {
+        self.bind_label(accept);
+        self.exit_with(TCX_NEXT);
+        self.bind_label(steer);
+        self.redirect_frame(tap_index, 0);
+        self.instructions
+    }
+
+    /// Continues only for a TCP segment whose flow is in `keys`.
+    fn check_fence(
+        &mut self,
+        family: &Family,
+        keys: BorrowedFd,
+        other: &mut Label,
+        accept: &mut Label,
+    ) {
+        self.load_destination(family, other, accept);
+        self.load_protocol(family, accept);
+        self.jump_if(RESULT, Unequal, libc::IPPROTO_TCP, accept);
+        self.load_source_and_ports(family, accept);
+        self.find_key(keys);
+        self.jump_if(RESULT, Equal, 0, accept);
+    }
+
     /// Builds the key of [`encode_address_key`].
     fn load_destination(&mut self, family: &Family, other_family: &mut Label, error: &mut Label) {
         self.load_memory(Size::Word, RESULT, CONTEXT, ETHER_TYPE_OFFSET);
@@ -211,8 +238,10 @@ impl Assembler {
         self.copy_to_stack(KEY_OFFSET + 2 * family.ip_len, 4, error);
     }
 
-    /// The error may concern a connection on either machine.
+    /// Continues unless the protocol in `RESULT` is ICMP. An error may concern another machine's connection.
     fn copy_icmp_error(&mut self, family: &Family, tap_index: u32, accept: &mut Label) {
+        let mut not_icmp = Label::default();
+        self.jump_if(RESULT, Unequal, family.icmp_protocol, &mut not_icmp);
         self.copy_register(2, TRANSPORT_OFFSET);
         self.load_frame_byte(accept);
         self.jump_if(RESULT, Unequal, family.icmp_error_type, accept);
@@ -221,6 +250,7 @@ impl Assembler {
         self.apply_constant(Move, 3, 0);
         self.call_helper(CLONE_REDIRECT);
         self.jump_always(accept);
+        self.bind_label(not_icmp);
     }
 
     /// Jumps to `absent` unless the key names an open or half-open connection of this machine.

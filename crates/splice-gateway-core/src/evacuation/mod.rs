@@ -11,6 +11,7 @@
 //! Only the source decides, and only once. The target sends nothing before it has read a commit, and
 //! never acts on a timeout. So each connection has one sender, whatever is lost, repeated or delayed.
 
+pub mod locator;
 mod source;
 mod target;
 #[cfg(test)]

@@ -9,11 +9,17 @@ use std::{
     time::Duration,
 };
 
-use nix::sched::{CloneFlags, setns, unshare};
+use nix::{
+    poll::{PollFd, PollFlags, PollTimeout, poll},
+    sched::{CloneFlags, setns, unshare},
+};
 use socket2::{SockRef, Socket};
 
 use super::*;
-use crate::{Steering, addresses::run_ip_command};
+use crate::{
+    ConnectionTable, PacketKind, Steering, addresses::run_ip_command, classify_frame,
+    find_quoted_flow, packet::create_packet_builder,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SERVER_IPS: [&str; 2] = ["192.0.2.1", "2001:db8::1"];
@@ -177,4 +183,64 @@ fn exported_socket_resumes_after_an_abort() {
     resume_socket(&server, true).unwrap();
     server.shutdown(Shutdown::Write).unwrap();
     assert!(read_to_end(&client) == output);
+}
+
+/// Waits for the next frame of `steering`.
+fn read_steered_frame(steering: &Steering) -> Vec<u8> {
+    let mut descriptors = [PollFd::new(steering.tap.as_fd(), PollFlags::POLLIN)];
+    assert_eq!(poll(&mut descriptors, PollTimeout::try_from(TIMEOUT).unwrap()), Ok(1));
+    let mut frame = vec![0; 1 << 16];
+    let len = (&steering.tap).read(&mut frame).unwrap();
+    frame[..len].to_vec()
+}
+
+#[test]
+fn shared_steering_takes_only_the_segments_of_unknown_connections() {
+    for (server_ip, is_shared) in SERVER_IPS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let Some(network) = Network::create() else { return };
+        let networks = match is_shared {
+            true => ["10.0.0.0/8", "192.0.2.0/31", "2001:db8:1::/48", "2001:db8::/127"],
+            false => ["192.0.2.2/31", "192.0.3.0/24", "2001:db8::2/127", "2001:db9::/32"],
+        };
+        let steering = Steering::attach_shared("public", &networks.map(|it| it.parse().unwrap()));
+        let (steering, table) = (steering.unwrap(), ConnectionTable::open().unwrap());
+        let (mut client, server) = network.connect_client(server_ip);
+        let flow = Flow::from_socket(&server).unwrap();
+        client.write_all(b"a").unwrap();
+        (&server).read_exact(&mut [0]).unwrap();
+        assert!(table.has_connection(flow).unwrap());
+        discard_socket(&server).unwrap();
+        assert!(!table.has_connection(flow).unwrap());
+        client.write_all(b"b").unwrap();
+        if is_shared {
+            let frame = read_steered_frame(&steering);
+            assert_eq!(classify_frame(&frame).unwrap().1, PacketKind::Segment(flow));
+            assert!(client.take_error().unwrap().is_none());
+            (&steering.tap).write_all(&frame).unwrap();
+        }
+        assert_eq!(client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+fn icmp_error_names_the_connection_that_it_quotes() {
+    for (client, public) in [("192.0.2.2:5", "192.0.2.1:443"), ("[::2]:5", "[::1]:443")] {
+        let flow = Flow {
+            client_address: client.parse().unwrap(),
+            public_address: public.parse().unwrap(),
+        };
+        let [client_ip, public_ip] = [flow.client_address.ip(), flow.public_address.ip()];
+        let (mut segment, mut frame) = (Vec::new(), Vec::new());
+        let builder = create_packet_builder(public_ip, client_ip).unwrap();
+        builder.tcp(443, 5, 0, 0).write(&mut segment, &[0; 1400]).unwrap();
+        // RFC 792 quotes the IP header and 8 more bytes.
+        let quote = &segment[14..segment.len() - 1400 - 12];
+        let builder = create_packet_builder(client_ip, public_ip).unwrap();
+        match client_ip {
+            IpAddr::V4(_) => builder.icmpv4_raw(3, 4, [0, 0, 5, 0]).write(&mut frame, quote),
+            IpAddr::V6(_) => builder.icmpv6_raw(2, 0, [0, 0, 5, 0]).write(&mut frame, quote),
+        }
+        .unwrap();
+        assert_eq!(find_quoted_flow(&frame), Some(flow));
+    }
 }
