@@ -11,7 +11,7 @@ const FREEZE_ONLY_REFUSALS: [&str; 3] = [
     "refusal_of_descriptor_in_transit",
 ];
 
-/// The first move of a program with files patches its C library, so these start after such a move.
+/// The first move of a program with files patches its C library.
 const CASES_WITH_FILES: &[&str] = &[
     "case_unix_sockets",
     "case_named_unix_connections",
@@ -28,13 +28,29 @@ fn assert_unchanged(python: &mut Python, step: &str, action: impl FnOnce(&mut Py
     assert!(changes.is_empty(), "{step} changed the program:\n{}", changes.join("\n"));
 }
 
+/// The patch changes the C library's code, and adds two pages of code.
+fn assert_only_patched(changes: Vec<String>) {
+    let expected = [
+        ("- process 2 content ", "/libc.so"),
+        ("- process 2 thread 2 VmLib:", ""),
+        ("+ process 2 content ", "/libc.so"),
+        ("+ process 2 thread 2 VmLib:", ""),
+        ("+ process 2 mapping 69ff00000000-69ff00001000 r-xp  0 ", ""),
+        ("+ process 2 content 69ff00000000 r-xp  0 ", ""),
+        ("+ process 2 mapping ", " r-xp  0 "),
+        ("+ process 2 content ", " r-xp  0 "),
+    ];
+    let mut unexpected = changes.clone();
+    for (prefix, text) in expected {
+        let index = unexpected.iter().position(|it| it.starts_with(prefix) && it.contains(text));
+        unexpected.remove(index.unwrap_or_else(|| panic!("{changes:#?} lacks {prefix:?}")));
+    }
+    assert!(unexpected.is_empty(), "a move changed the program:\n{}", unexpected.join("\n"));
+}
+
 /// The second move starts from a restored program.
 pub fn check_case(name: &str) {
     let mut python = Python::start();
-    if CASES_WITH_FILES.contains(&name) {
-        python.evaluate("open('first', 'w').close()");
-        python.host.move_program();
-    }
     let changes =
         python.list_changes(|python| drop(python.evaluate(&format!("next(case := {name}())"))));
     // Running any code changes the content of memory.
@@ -43,15 +59,15 @@ pub fn check_case(name: &str) {
         "the observer misses the case's state"
     );
     assert_eq!(python.host.get_program().list_refusals(), []);
-    for (step, fault) in [
-        ("an abort", Fault::ThawAfterStaging),
-        ("a move", Fault::None),
-        ("a second move", Fault::None),
-    ] {
-        assert_unchanged(&mut python, step, |python| {
-            python.host.try_move(fault, &mut |_| {}).unwrap()
-        });
+    assert_unchanged(&mut python, "an abort", |python| {
+        python.host.try_move(Fault::ThawAfterStaging, &mut |_| {}).unwrap()
+    });
+    if CASES_WITH_FILES.contains(&name) {
+        assert_only_patched(python.list_changes(|python| python.host.move_program()));
+    } else {
+        assert_unchanged(&mut python, "a move", |python| python.host.move_program());
     }
+    assert_unchanged(&mut python, "a second move", |python| python.host.move_program());
     assert_eq!(python.evaluate("next(case, 'finished')"), "finished");
 }
 
