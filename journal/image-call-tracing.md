@@ -51,6 +51,12 @@ So the tracer lets the call run, and repeats it with the host's paths if it has 
 caller's access to both directories. Under a root agent, a thread with the caller's user makes the second call. A process that has
 restricted itself with Landlock or namespaces keeps its `EXDEV`.
 
+The kernel reports `EXDEV` before it looks at the last components. The first version resolved the whole paths, so `rename("file/", …)` succeeded,
+and `rename("directory/.", …)` moved the directory. It now resolves only the parents, and passes the last components as they are spelled.
+
+Such a link can also join the working directory to a shared or disposable path, and a move then made two files of it. The mirror now compares
+each file's link count with the names that it has copied, and the freeze refuses a difference.
+
 A descriptor stays in the mount through which it was opened. The guess was that `/proc` then shows `/`. It does so only if the new name is
 outside that mount, and otherwise shows the host's path of the working directory. The engine handles both, the first by looking for the inode among the files that move.
 

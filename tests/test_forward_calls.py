@@ -130,6 +130,48 @@ def test_link_from_a_temporary_file_to_the_working_directory_refuses(
         assert client.evaluate("first.samefile(first.with_name('second'))")
 
 
+@pytest.mark.parametrize("kind", ["shared", "disposable"])
+def test_link_between_the_working_directory_and_a_declared_path_refuses(
+    cluster: Cluster, directory: Path, kind: str
+) -> None:
+    (declared := directory / kind).mkdir()
+    (declared / "old").touch()
+    with connect_to_new_server(cluster, kind, f"--{kind}-path={declared}") as client:
+        client.execute(f"declared = Path({str(declared)!r}); Path('own').touch()")
+        for source, destination in ("'own'", "declared / 'new'"), ("declared / 'old'", "'linked'"):
+            client.execute(f"os.link({source}, {destination})")
+            result = cluster.run_command("move", kind, check=False)
+            assert ", which has a hard link outside the working directory" in result.stderr
+            client.execute(f"os.unlink({destination})")
+        client.execute("os.link('own', 'linked')")
+        cluster.run_command("move", kind)
+        assert client.evaluate("os.path.samefile('own', 'linked')")
+
+
+def test_rename_across_mounts_checks_its_last_components(cluster: Cluster, directory: Path) -> None:
+    """Each rename must end as the same one does within the working directory."""
+    startup = """
+def list_results(*directories):
+    results = []
+    for source, destination in [
+        ("file/", "new"), ("file", "new/"), ("link/", "new"), ("tree/.", "new"), ("tree/..", "new"),
+        ("tree", "empty/."), ("tree", "empty/.."), ("tree//", "new/"), ("link", "empty/../new"),
+    ]:
+        first, second = (tempfile.mkdtemp(dir=it) for it in directories)
+        Path(first, "file").touch(), os.mkdir(f"{first}/tree"), os.symlink("tree", f"{first}/link")
+        os.mkdir(f"{second}/empty")
+        error = get_error_name(lambda: os.rename(f"{first}/{source}", f"{second}/{destination}"))
+        results.append((source, destination, error, os.path.lexists(f"{second}/new")))
+    return results
+"""
+    with connect_to_new_server(cluster, "slashes") as client:
+        client.execute(startup)
+        expected = client.evaluate("list_results('.', '.')")
+        assert ("file/", "new", "ENOTDIR", False) in expected
+        assert client.evaluate(f"list_results({str(directory)!r}, '.')") == expected
+        assert client.evaluate(f"list_results('.', {str(directory)!r})") == expected
+
+
 def test_file_stays_open_and_mapped_through_a_rename_and_a_move(
     cluster: Cluster, directory: Path
 ) -> None:

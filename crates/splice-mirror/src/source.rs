@@ -33,6 +33,7 @@ pub struct MirrorSource {
     next_file_id: u64,
     /// `None` for all entries.
     selected_paths: Option<BTreeSet<PathBuf>>,
+    partly_copied_path: Option<PathBuf>,
 }
 
 struct Node {
@@ -53,7 +54,13 @@ type Sender<'a, E> = dyn FnMut(&Path, Change) -> Result<(), E> + 'a;
 
 impl MirrorSource {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, nodes: BTreeMap::new(), next_file_id: 0, selected_paths: None }
+        Self {
+            root,
+            nodes: BTreeMap::new(),
+            next_file_id: 0,
+            selected_paths: None,
+            partly_copied_path: None,
+        }
     }
 
     /// Limits the next rounds to the relative `paths` and their ancestors, for a directory that
@@ -78,6 +85,7 @@ impl MirrorSource {
         }
         let scan_time = SystemTime::now();
         let listing = self.list_entries()?;
+        self.partly_copied_path = find_partly_listed_file(&listing);
         let mut touched_directories = self.send_removals(&listing, send)?;
         let mut changed_paths = Vec::new();
         for (path, (kind, metadata)) in &listing {
@@ -115,6 +123,12 @@ impl MirrorSource {
     /// Returns whether the last round found no entry.
     pub fn is_empty(&self) -> bool {
         self.nodes.len() == 1
+    }
+
+    /// Returns the relative path of a file of the last round that has a hard link which the mirror
+    /// does not copy. On the target, the two names would be separate files.
+    pub fn get_partly_copied_path(&self) -> Option<&Path> {
+        self.partly_copied_path.as_deref()
     }
 
     /// Returns a number for the target's file at the relative `path`, if that is the copy of
@@ -288,6 +302,18 @@ impl Node {
         }
         Ok(true)
     }
+}
+
+fn find_partly_listed_file(listing: &Listing) -> Option<PathBuf> {
+    let mut unlisted_counts = BTreeMap::new();
+    for (path, (kind, metadata)) in listing {
+        if *kind != Kind::Directory && metadata.nlink() > 1 {
+            let first_path = if let Kind::HardLink(first) = kind { Path::new(first) } else { path };
+            let count = unlisted_counts.entry(first_path).or_insert(metadata.nlink());
+            *count = count.saturating_sub(1);
+        }
+    }
+    unlisted_counts.into_iter().find(|(_, count)| *count > 0).map(|(path, _)| path.into())
 }
 
 /// Returns whether any write after `scan_time` must give the file another change time.

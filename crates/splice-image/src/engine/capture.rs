@@ -365,6 +365,9 @@ impl Capture<'_> {
         let root = tracked.get_tracee(&tree.processes[0])?;
         let result = SystemVState::capture(tracer, root, &tree, program.get_launch()?.is_root_user);
         let system_v = refusals.filter_result(&root.process, result)?.unwrap_or_default();
+        if let Err(cause) = files.check_hard_links() {
+            refusals.add(cause.into());
+        }
         add_observed_refusals(program, &refusals, |inode| {
             table.descriptions.contains_key(&DescriptionId::Socket(inode))
         });

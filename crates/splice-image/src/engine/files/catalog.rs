@@ -95,6 +95,12 @@ impl<'a> FileCatalog<'a> {
         temporary.send_changes(&mapped_inodes, self.writer)
     }
 
+    /// Fails if the last round has copied only some names of a file. Only a freeze counts them exactly.
+    pub fn check_hard_links(&self) -> Result<(), Cause> {
+        self.temporary.lock().check_hard_links()?;
+        self.directory.lock().as_ref().map_or(Ok(()), DirectorySource::check_hard_links)
+    }
+
     /// Returns `None` for a file that is neither in the working directory nor temporary.
     fn add_moved_file(&self, path: &Path, inode: u64) -> Result<Option<FileId>> {
         let path = &*self.program.options.normalize_path(path);

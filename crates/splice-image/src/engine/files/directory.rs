@@ -46,6 +46,13 @@ impl DirectorySource {
         self.mirror.send_changes(mapped_inodes, send_record).map_err(convert_mirror_error)
     }
 
+    pub fn check_hard_links(&self) -> Result<(), Cause> {
+        self.mirror.get_partly_copied_path().map_or(Ok(()), |path| {
+            let text = "which has a hard link outside the working directory";
+            Err(Cause::Descriptor(format!("{}, {text}", self.path.join(path).display())))
+        })
+    }
+
     pub fn find_path(&self, identity: FileIdentity) -> Option<PathBuf> {
         Some(self.path.join(self.mirror.find_path(identity)?))
     }

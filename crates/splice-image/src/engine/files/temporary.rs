@@ -8,7 +8,6 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -106,9 +105,18 @@ impl TemporarySource {
         self.directories.iter().find_map(|it| Some(it.path.join(it.mirror.find_path(identity)?)))
     }
 
+    /// Each directory has its own mirror, so a hard link from elsewhere would become a separate file.
+    pub fn check_hard_links(&self) -> Result<(), Cause> {
+        let find_path =
+            |it: &SourceDirectory| Some(it.path.join(it.mirror.get_partly_copied_path()?));
+        self.directories.iter().find_map(find_path).map_or(Ok(()), |path| {
+            let text = "which has a hard link that is not one of its temporary files there";
+            Err(Cause::Descriptor(format!("{}, {text}", path.display())))
+        })
+    }
+
     /// Call this in the freeze. If the sidecar is killed from now on, the files refuse no move back.
     pub fn list_paths(&self) -> Result<Vec<(OsString, FileIdentity)>> {
-        self.directories.iter().try_for_each(|it| self.check_link_counts(it))?;
         for directory in self.directories.iter().filter(|it| it.marker_path.exists()) {
             let paths = self.list_paths_in(directory).map(|path| (path.clone(), path.clone()));
             let _ = directory.scratch.list_copies(paths);
@@ -117,25 +125,6 @@ impl TemporarySource {
         let add_identity =
             |path: &PathBuf| Some((path.into(), get_identity(&root.find_metadata(path)?)));
         Ok(self.paths.iter().filter_map(add_identity).collect())
-    }
-
-    /// Each directory has its own mirror, so a hard link from elsewhere would become a separate file.
-    fn check_link_counts(&self, directory: &SourceDirectory) -> Result<(), Cause> {
-        let mut outside_links = BTreeMap::new();
-        for path in self.list_paths_in(directory) {
-            if let Some(metadata) =
-                self.log.get_root().find_metadata(path).filter(|it| !it.is_dir())
-            {
-                let (count, _) = outside_links
-                    .entry(get_identity(&metadata))
-                    .or_insert((metadata.nlink(), path));
-                *count = count.saturating_sub(1);
-            }
-        }
-        outside_links.into_values().find(|(count, _)| *count > 0).map_or(Ok(()), |(_, path)| {
-            let text = "which has a hard link that is not one of its temporary files there";
-            Err(Cause::Descriptor(format!("{}, {text}", path.display())))
-        })
     }
 
     /// Removes the files after the release, unless the target has the same directory.

@@ -3,7 +3,6 @@
 //! The namespace has a bind mount for the working directory and for each top-level directory, so
 //! the kernel fails such a call with `EXDEV`. The engine then makes it with the host's paths.
 
-use std::ffi::OsString;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -37,14 +36,21 @@ pub fn repeat_on_host(
     };
     let should_follow = call == linkat && flags as i32 & libc::AT_SYMLINK_FOLLOW != 0;
     let decoder = CallDecoder { log, host_tid };
-    let source = decoder.resolve_path(paths[0], paths[1], should_follow).ok()?;
-    let destination = decoder.resolve_path(paths[2], paths[3], false).ok()?;
     let is_link = matches!(call, link | linkat);
-    // A file without a name, as from `O_TMPFILE`, exists only in the program's mount.
-    if is_link {
-        log.get_root().find_metadata(&source)?;
-    }
-    let (source, destination) = (open_parent(log, &source)?, open_parent(log, &destination)?);
+    let (source_directory, source_name) = match is_link {
+        // The kernel has found the file. One without a name, as from `O_TMPFILE`, exists only in
+        // the program's mount.
+        true => {
+            let path = decoder.resolve_path(paths[0], paths[1], should_follow).ok()?;
+            log.get_root().find_metadata(&path)?;
+            (path.parent()?.into(), path.file_name()?.into())
+        }
+        false => decoder.resolve_parent(paths[0], paths[1]).ok()?,
+    };
+    let (destination_directory, destination_name) =
+        decoder.resolve_parent(paths[2], paths[3]).ok()?;
+    let source = (open_on_host(log, &source_directory)?, source_name);
+    let destination = (open_on_host(log, &destination_directory)?, destination_name);
     run_as_thread(host_tid, || match is_link {
         true => rustix::fs::linkat(
             &source.0,
@@ -60,9 +66,9 @@ pub fn repeat_on_host(
     })
 }
 
-/// Returns the directory of the program's `path` in the host's mounts, and the name in it.
-fn open_parent(log: &WriteLog, path: &Path) -> Option<(File, OsString)> {
-    let (options, parent) = (log.get_options(), path.parent()?);
+/// Opens the program's directory `parent` in the host's mounts.
+fn open_on_host(log: &WriteLog, parent: &Path) -> Option<File> {
+    let options = log.get_options();
     let host_path = match options.working_directory.as_ref().map(|it| parent.strip_prefix(it)) {
         Some(Ok(relative_path)) => options.host_working_directory.as_ref()?.join(relative_path),
         _ => parent.into(),
@@ -71,7 +77,7 @@ fn open_parent(log: &WriteLog, path: &Path) -> Option<(File, OsString)> {
     let directory = File::from(rustix::fs::open(host_path, flags, Mode::empty()).ok()?);
     let (actual, expected) = (directory.metadata().ok()?, log.get_root().find_metadata(parent)?);
     let is_same = (actual.dev(), actual.ino()) == (expected.dev(), expected.ino());
-    is_same.then_some((directory, path.file_name()?.into()))
+    is_same.then_some(directory)
 }
 
 /// Runs `function` with the user and the groups with which the thread `host_tid` accesses files.

@@ -1,6 +1,6 @@
 //! Finds the paths that a reported system call is about to change.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -163,6 +163,23 @@ impl CallDecoder<'_> {
     ) -> io::Result<PathBuf> {
         let path = if address == 0 { PathBuf::new() } else { self.read_path(address)? };
         self.resolve_text(directory_fd, &path, should_follow)
+    }
+
+    /// Returns the directory of the path at `address`, and its last component as it is spelled.
+    /// `.`, `..` and trailing slashes decide whether a rename succeeds.
+    pub fn resolve_parent(
+        &self,
+        directory_fd: u64,
+        address: u64,
+    ) -> io::Result<(PathBuf, OsString)> {
+        let path = self.read_path(address)?;
+        let bytes = path.as_os_str().as_bytes();
+        let last_index =
+            bytes.iter().rposition(|byte| *byte != b'/').ok_or(io::ErrorKind::NotFound)?;
+        let slash_index = bytes[..last_index].iter().rposition(|byte| *byte == b'/');
+        let (parent, name) = bytes.split_at(slash_index.map_or(0, |index| index + 1));
+        let parent = self.resolve_text(directory_fd, &convert_path(parent), true)?;
+        Ok((parent, OsStr::from_bytes(name).into()))
     }
 
     fn resolve_text(
