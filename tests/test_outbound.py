@@ -332,6 +332,36 @@ def test_gateway_upgrade_keeps_the_connections(isolated_cluster: Cluster) -> Non
             destination.exchange_bytes(client, destination.open_connection(client))
 
 
+@pytest.mark.parametrize(
+    "command", ["outbound set --destinations=none", "service update unlisted --outbound=none"]
+)
+def test_unlisted_connection_follows_a_new_listener_of_its_gateway(
+    isolated_cluster: Cluster, command: str
+) -> None:
+    cluster, is_own_list = isolated_cluster, command.startswith("service")
+    with Destination() as destination:
+        cluster.run_command(
+            "outbound", "set", f"--destinations={'none' if is_own_list else destination.text}"
+        )
+        options = [f"--outbound={destination.text}"] if is_own_list else []
+        address = create_server(cluster, "unlisted", build_evaluating_command(), *options)
+        with EvaluatingClient(address) as client:
+            peer = destination.open_connection(client)
+            gateway = find_carrier(cluster, "unlisted")
+            cluster.run_command(*command.split())
+            changes = {"outbound.address": f"{gateway.ip}:{cluster.allocate_port()}"}
+            with create_upgrader(gateway) as upgrader, upgrader.change_config(changes):
+                upgrader.upgrade_gateway()
+                wait_until(
+                    lambda: (
+                        changes["outbound.address"] in cluster.run_command("outbound", "get").stdout
+                    ),
+                    "the new listener",
+                )
+                move_service(cluster, "unlisted")
+                destination.exchange_bytes(client, peer)
+
+
 def test_drain_waits_for_the_connections_and_sends_new_ones_elsewhere(
     isolated_cluster: Cluster,
 ) -> None:

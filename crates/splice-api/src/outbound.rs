@@ -70,6 +70,9 @@ pub struct OutboundListener {
     pub address: SocketAddr,
     /// While a group has such gateways, no other gets outbound connections.
     pub is_dedicated: bool,
+    /// It lacks an outbound address that can move, so it gets a connection only if no other answers.
+    #[serde(default)]
+    pub is_spare: bool,
 }
 
 /// What a gateway checks before it carries a service's outbound connections.

@@ -180,6 +180,7 @@ impl RouteMap {
             (service.version, service.definition_version) = (cluster.version, None);
             // A start with another definition says nothing about the hosts on which this failed.
             service.recovery.start_failure_hosts.clear();
+            service.has_had_outbound_list |= !service.spec.outbound.destinations.is_empty();
             update(service, cluster);
         });
         if let Some(service) = self.services.get(&service_id) {

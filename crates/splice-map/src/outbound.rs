@@ -35,6 +35,9 @@ impl RouteMap {
     }
 
     pub(crate) fn replace_outbound_settings(&mut self, settings: OutboundSettings) {
+        if !self.cluster.outbound.settings.destinations.is_empty() {
+            self.services.values_mut().for_each(|service| service.has_had_outbound_list = true);
+        }
         self.cluster.outbound = ClusterOutbound { version: self.version(), settings };
         // Gateways may lack the latest instances of the services that had no destination.
         self.reset_change_logs();
@@ -85,7 +88,7 @@ impl ServiceRecord {
         previous: &[InstanceRecord],
         cluster: &Cluster,
     ) -> bool {
-        self.has_outbound_destinations(cluster)
+        self.may_have_outbound_connections(cluster)
             && iter_running_ids(previous).ne(iter_running_ids(&self.instances))
     }
 
@@ -106,7 +109,7 @@ impl ServiceRecord {
     pub(crate) fn get_outbound_version(&self, cluster: &Cluster) -> MapVersion {
         let group = cluster.get_group(self.spec.group_name());
         let gateway_version =
-            self.has_outbound_destinations(cluster).then_some(group.settings_version);
+            self.may_have_outbound_connections(cluster).then_some(group.settings_version);
         cluster.outbound.version.max(gateway_version.unwrap_or_default())
     }
 
@@ -117,7 +120,7 @@ impl ServiceRecord {
             resettable: [&own.resettable[..], &shared.resettable].concat(),
             ..OutboundView::default()
         };
-        if view.destinations.is_empty() {
+        if !self.may_have_outbound_connections(cluster) {
             return view;
         }
         let records = || cluster.get_group(self.spec.group_name()).iter_registered();
@@ -129,7 +132,7 @@ impl ServiceRecord {
         .map(|(record, listener)| OutboundGateway {
             name: record.peer.name.clone(),
             address: listener.address,
-            is_available: record.is_available(),
+            is_available: record.is_available() && !listener.is_spare,
         })
         .collect();
         // Rendezvous hashing gives all instances one order, and spreads the services.
@@ -141,9 +144,10 @@ impl ServiceRecord {
         view
     }
 
-    fn has_outbound_destinations(&self, cluster: &Cluster) -> bool {
-        !(self.spec.outbound.destinations.is_empty()
-            && cluster.outbound.settings.destinations.is_empty())
+    fn may_have_outbound_connections(&self, cluster: &Cluster) -> bool {
+        self.has_had_outbound_list
+            || !self.spec.outbound.destinations.is_empty()
+            || !cluster.outbound.settings.destinations.is_empty()
     }
 
     fn hash_gateway(&self, name: &str) -> u64 {

@@ -87,7 +87,11 @@ impl Outbound {
     }
 
     pub(crate) fn describe_listener(&self) -> Option<OutboundListener> {
-        Some(OutboundListener { address: *self.address.get()?, is_dedicated: self.is_dedicated })
+        Some(OutboundListener {
+            address: *self.address.get()?,
+            is_dedicated: self.is_dedicated,
+            is_spare: false,
+        })
     }
 
     pub(crate) fn resume(&self) {

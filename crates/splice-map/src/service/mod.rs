@@ -104,6 +104,9 @@ pub(crate) struct ServiceRecord {
     /// The evacuations that wait for the release of the replica.
     #[serde(with = "As::<Since4>")]
     pub evacuations: Vec<PendingEvacuation>,
+    /// A list of outbound destinations has applied to it, so gateways may still carry connections.
+    #[serde(with = "As::<crate::Since5>")]
+    pub has_had_outbound_list: bool,
 }
 
 impl ServiceRecord {
@@ -136,6 +139,7 @@ impl ServiceRecord {
             redirects: Default::default(),
             policy_due_at_ms: None,
             evacuations: Vec::new(),
+            has_had_outbound_list: false,
         }
     }
 

@@ -175,7 +175,8 @@ impl Gateway {
         heartbeat.profile.failure_domain = get_zone(&self.name, environment.options);
         // Control expects probes of replicas from the gateways that have this listener.
         let address = ([0, 0, 0, 0], 0).into();
-        heartbeat.profile.outbound = Some(OutboundListener { address, is_dedicated: false });
+        heartbeat.profile.outbound =
+            Some(OutboundListener { address, is_dedicated: false, is_spare: false });
         let mut workers = self.processes.iter().flat_map(|process| &process.workers);
         let is_applied = workers.all(|worker| worker.applied_version >= heartbeat.applied_version);
         assert!(

@@ -32,5 +32,6 @@ define_layouts! {
     struct OutboundListener {
         address: SocketAddr,
         is_dedicated: bool,
+        is_spare: bool,
     }
 }
