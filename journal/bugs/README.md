@@ -454,6 +454,7 @@
 - [Without a replica, a target that dies at its activation loses the state](unreplicated-target-death.md)
 - [An update during the first start was reported as running, and was not](update-during-first-start.md)
 - [A successor with a slightly too low descriptor limit dropped idle HTTP connections](upgrade-descriptor-limit.md)
+- [A connection whose destination was unlisted missed its gateway's new listener](unlisted-connection-misses-new-listener.md)
 - [An upgraded gateway forgot the ticket keys of an earlier control leader](upgrade-loses-ticket-keys.md)
 - [One client's waiting requests made a service unmovable, so that SIGTERM destroyed its state](waiting-requests-exceed-snapshot.md)
 - [Chromium reported some clean WebTransport closes as errors](webtransport-clean-close-failed.md)
