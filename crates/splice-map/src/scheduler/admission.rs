@@ -14,7 +14,7 @@ use super::{
     Observation,
     canaries::{CanarySelector, ProvenBatches},
     capacity::{Blocker, Capacity, Exemption, RATE_WINDOW_MS, require},
-    evacuated_replicas::plan_evacuated_replicas,
+    evacuated_replicas::{plan_evacuated_replicas, reserve_released_replicas},
     replicas::plan_replicas,
     reservations::Reservations,
 };
@@ -90,13 +90,14 @@ pub(super) fn plan_admissions(
             service.iter_admissible_moves().any(|record| record.due_at_ms <= now_ms)
         });
     admission.plan_replicas(staying.into_iter(), should_scan);
+    let waiting = admission.admit_unprotected_moves(moving);
+    admission.plan_replicas(waiting.into_iter(), should_scan);
+    reserve_released_replicas(observation, &mut admission.capacity);
     admission.admit_moves(max_blocked_count, None);
-    let admitted: FxHashSet<_> = admission.iter_admitted().map(MoveRecord::id).collect();
-    let is_waiting =
-        |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
-    admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     plan_evacuated_replicas(observation, &mut admission.capacity, admission.decisions);
     if should_scan {
+        observation.end_redirects_for_memory(admission.decisions);
+        let admitted: FxHashSet<_> = admission.iter_admitted().map(MoveRecord::id).collect();
         admission.scan_queued_moves(&admitted);
         if admitted.is_empty() {
             admission.evict_blocking_replica();
@@ -275,20 +276,7 @@ impl<'a> MovePlanner<'a, '_> {
                 continue;
             };
             match self.select_hosts(service, record, &key.1) {
-                Ok((host, replica_host)) => {
-                    self.reservations.release_target(service_id, &mut self.capacity);
-                    self.capacity.reserve_move(service, record, host);
-                    self.admitted_services.insert(service_id);
-                    for key in list_trial_batches(service, record) {
-                        *self.trial_counts.entry(key).or_default() += 1;
-                    }
-                    self.decisions.push(Decision::Admit { move_id, host: host.to_owned() });
-                    if let Some(host) = replica_host {
-                        self.capacity.reserve_next_replica(service, host);
-                        let step = ReplicaStep::LaunchNext { host: host.to_owned() };
-                        self.decisions.push(Decision::Replicate { service_id, step });
-                    }
-                }
+                Ok(hosts) => self.admit_move(service, record, hosts),
                 // Smaller moves must not keep overtaking one that needs the whole budget.
                 Err(Blocker::TransferBudget(host)) if host == key.1 => continue,
                 Err(Blocker::Pacing) => continue,
@@ -298,6 +286,57 @@ impl<'a> MovePlanner<'a, '_> {
                 }
             }
             heads.extend(pop_due(index));
+        }
+    }
+
+    /// Admits the due moves of `services`, which lack their replicas, before any other move can take
+    /// their room. Returns the services whose moves must wait.
+    fn admit_unprotected_moves(
+        &mut self,
+        mut services: Vec<&'a ServiceRecord>,
+    ) -> Vec<&'a ServiceRecord> {
+        let Observation { map, now_ms, .. } = self.observation;
+        services.retain(|service| !self.admitted_services.contains(&service.id()));
+        let find_move = |service: &&'a ServiceRecord| {
+            let record = service.iter_admissible_moves().find(|it| it.due_at_ms <= now_ms)?;
+            let source_host = &service.get_holder().filter(|_| service.has_agent())?.host;
+            Some((*service, service.find_admissible_move(record.id(), &map.cluster)?, source_host))
+        };
+        let mut moves: Vec<_> = services.iter().filter_map(find_move).collect();
+        moves.sort_by_key(|(_, it, _)| (it.status.operation_id.is_some(), it.queue_key()));
+        let mut blocked_count = 0;
+        for (service, record, source_host) in moves {
+            if self.capacity.check_queue(record.status.operation_id, source_host).is_err() {
+                continue;
+            }
+            match self.select_hosts(service, record, source_host) {
+                Ok(hosts) => self.admit_move(service, record, hosts),
+                Err(_) if blocked_count == MAX_BLOCKED_MOVES => break,
+                Err(_) => blocked_count += 1,
+            }
+        }
+        services.retain(|service| !self.admitted_services.contains(&service.id()));
+        services
+    }
+
+    fn admit_move(
+        &mut self,
+        service: &'a ServiceRecord,
+        record: &'a MoveRecord,
+        (host, replica_host): (&'a str, Option<&'a str>),
+    ) {
+        let service_id = service.id();
+        self.reservations.release_target(service_id, &mut self.capacity);
+        self.capacity.reserve_move(service, record, host);
+        self.admitted_services.insert(service_id);
+        for key in list_trial_batches(service, record) {
+            *self.trial_counts.entry(key).or_default() += 1;
+        }
+        self.decisions.push(Decision::Admit { move_id: record.id(), host: host.to_owned() });
+        if let Some(host) = replica_host {
+            self.capacity.reserve_next_replica(service, host);
+            let step = ReplicaStep::LaunchNext { host: host.to_owned() };
+            self.decisions.push(Decision::Replicate { service_id, step });
         }
     }
 

@@ -9,19 +9,26 @@ impl<'a> Observation<'a> {
     }
 }
 
+/// Keeps the room of each replica that starts as soon as its holder has answered the release. Call it
+/// before moves take their `capacity`.
+pub(super) fn reserve_released_replicas<'a>(
+    observation: Observation<'a>,
+    capacity: &mut Capacity<'a>,
+) {
+    for service in observation.iter_evacuated_replicas() {
+        if service.replication.get_query().is_some_and(|query| query.is_release_requested) {
+            capacity.reserve_replica(service).ok();
+        }
+    }
+}
+
 /// Call it after the missing replicas and the admitted moves have taken their `capacity`.
 pub(super) fn plan_evacuated_replicas<'a>(
     observation: Observation<'a>,
     capacity: &mut Capacity<'a>,
     decisions: &mut Vec<Decision>,
 ) {
-    let (waiting, released): (Vec<_>, Vec<_>) = (observation.iter_evacuated_replicas())
-        .partition(|service| service.find_evacuation_awaiting_room().is_some());
-    // These get their new replicas as soon as their holders answer.
-    for service in released {
-        capacity.reserve_replica(service).ok();
-    }
-    decisions.extend(waiting.into_iter().filter_map(|service| {
+    decisions.extend(observation.iter_evacuated_replicas().filter_map(|service| {
         let step = plan_release(observation, capacity, service)?;
         Some(Decision::Replicate { service_id: service.id(), step })
     }));

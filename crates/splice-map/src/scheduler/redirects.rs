@@ -26,6 +26,28 @@ impl Observation<'_> {
         should_end.then_some(decision)
     }
 
+    /// Ends the redirects on each host that lacks the memory for a waiting move or replica. A source
+    /// keeps its memory until it exits, and after the loss of a zone most moves leave one behind.
+    pub fn end_redirects_for_memory(self, decisions: &mut Vec<Decision>) {
+        let heads = self.map.index.queues.values().filter_map(BTreeSet::first);
+        let due_heads = heads.filter(|((due_at_ms, _), _)| *due_at_ms <= self.now_ms);
+        let waiting =
+            due_heads.map(|(_, id)| &*self.map.services[id]).chain(self.iter_due_replicas());
+        let Some(state_bytes) = waiting.map(|it| self.estimate_state_bytes(it)).max() else {
+            return;
+        };
+        let lacks_memory = |source: &InstanceRecord| {
+            let load = self.get_host_load(&source.host).filter(|_| source.is_redirect_extended);
+            load.and_then(|it| it.available_memory_bytes).is_some_and(|it| it < state_bytes)
+        };
+        let services = self.map.iter_in_transition();
+        decisions.extend(
+            services
+                .filter(|it| it.instances.iter().any(lacks_memory))
+                .map(|it| Decision::EndRedirects { service_id: it.id(), epoch: it.holder_epoch }),
+        );
+    }
+
     /// Returns whether the process of `source` may delay its own service, or its host's removal.
     fn is_exit_awaited(&self, service: &ServiceRecord, source: &InstanceRecord) -> bool {
         let is_holder_terminating = (service.moves.iter())

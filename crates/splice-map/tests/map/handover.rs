@@ -203,6 +203,29 @@ impl Fleet {
 }
 
 #[test]
+fn extended_redirect_ends_only_if_a_waiting_replica_needs_its_memory() {
+    for (available_bytes, is_kept) in [(1_000, true), (999, false)] {
+        let mut fleet = Fleet::with_hosts(2, Default::default());
+        fleet.extend_redirect();
+        let load =
+            AgentHeartbeat { available_memory_bytes: Some(available_bytes), ..Default::default() };
+        fleet.host_loads.insert("h0".to_owned(), load);
+        let holder_id = fleet.get_holder("s0").instance_id;
+        let heartbeat = InstanceHeartbeat { state_bytes: Some(1_000), ..Default::default() };
+        fleet.scheduler.record_instance_heartbeat(holder_id, heartbeat, fleet.now_ms);
+        fleet.tick_for(500);
+        assert!(fleet.has_extended_redirect());
+
+        let update = ServiceUpdate { replicas: Some(1), ..Default::default() };
+        fleet.apply(Command::UpdateService { name: "s0".to_owned(), update }).unwrap();
+        fleet.report(holder_id, InstanceReport::ReplicaSupport { refusal: None });
+        fleet.tick_for(500);
+        assert_eq!(fleet.has_extended_redirect(), is_kept);
+        assert_eq!(fleet.get_service("s0").replicas.len(), usize::from(is_kept));
+    }
+}
+
+#[test]
 fn extended_redirect_ends_for_a_terminating_holder() {
     let mut fleet = Fleet::with_hosts(2, Default::default());
     fleet.extend_redirect();

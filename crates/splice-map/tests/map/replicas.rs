@@ -792,6 +792,34 @@ fn evacuation_releases_only_the_replicas_for_which_a_host_has_room() {
 }
 
 #[test]
+fn queued_move_leaves_the_slot_for_which_an_evacuation_has_released_a_replica() {
+    for has_own_move in [false, true] {
+        let mut fleet = Fleet::with_hosts(2, SchedulerConfig::default());
+        create_services(&mut fleet, 1, Some("h0"));
+        let spec = build_spec("plain", "tcp://0.0.0.0:9");
+        let spec = ServiceSpec { host: Some("h0".to_owned()), ..spec };
+        fleet.apply(Command::CreateService(spec)).unwrap();
+        run_until_protected(&mut fleet);
+        let registration =
+            HostRegistration { max_instances: Some(1), ..build_registration("10.2.0.0/16:7000") };
+        fleet.apply(Command::RegisterHost { name: "h2".to_owned(), registration }).unwrap();
+        start_evacuation(&mut fleet, "h1");
+        // No instance takes a step, so the holder has not yet answered the release.
+        fleet.tick_for(200);
+        let (holder_id, _) = get_pair(&fleet, "s0");
+        assert!(fleet.get_instance_view(holder_id).replica_query.is_some());
+        fleet.request_move(build_move("plain"));
+        if has_own_move {
+            fleet.request_move(build_move("s0"));
+        }
+        fleet.tick_for(200);
+        fleet.run_for(5_000);
+        assert_eq!(fleet.get_status().unprotected_service_count, 0, "{has_own_move}");
+        assert_eq!(fleet.get_holder("plain").host, "h0");
+    }
+}
+
+#[test]
 fn evacuation_of_a_replica_ends_if_its_holder_never_answers() {
     for (force, timeout_ms) in [(true, 10_000), (false, 60_000)] {
         let mut fleet = create_fleet();
