@@ -162,6 +162,13 @@ impl NodeUsage {
         Self { role, peaks: Peaks::default(), series: Vec::new(), sample_count: 0 }
     }
 
+    /// Adds a sample of a killed node. Otherwise its last one would count in every later sum.
+    fn record_absence(&mut self, at_s: i64) {
+        let cpu_ms = self.series.last().map_or(0, |sample| sample.cpu_ms);
+        let sample = Sample { at_s, cpu_ms, ..Sample::default() };
+        self.add_measurement(Measurement { sample, peaks: self.peaks });
+    }
+
     fn add_measurement(&mut self, Measurement { sample, peaks }: Measurement) {
         self.peaks = self.peaks.merge(peaks);
         let get_stride = |count: usize| (count / MAX_SERIES_LENGTH + 1).next_power_of_two();
@@ -198,6 +205,11 @@ fn run_sampler(mut sampler: Sampler, state: &Weak<Mutex<MonitorState>>, origin: 
             let usage_by_node = &mut state.lock().usage_by_node;
             let usage = usage_by_node.entry(node.name.clone()).or_insert(NodeUsage::new(node.role));
             usage.add_measurement(measurement);
+        }
+        for (name, usage) in &mut state.lock().usage_by_node {
+            if nodes.iter().all(|node| node.name != *name) {
+                usage.record_absence(at_s);
+            }
         }
         state.lock().total_costs.extend(is_cost_due.then(|| sampler.get_total_cost()));
         let cost_delay = state.lock().get_next_cost_time().map(|time| time - Instant::now());
