@@ -23,6 +23,10 @@ pub const AUDIT: &str = "/v1/audit";
 pub const KEYS: &str = "/v1/keys";
 /// `POST` a `RevocationRequest`, with `ForceQuery`.
 pub const REVOCATIONS: &str = "/v1/revocations";
+/// GET: `Vec<NodeToken>`. POST `NodeTokenRequest`: `CreatedNodeToken`.
+pub const NODE_TOKENS: &str = "/v1/node-tokens";
+/// DELETE: `Committed`.
+pub const NODE_TOKEN: &str = "/v1/node-tokens/{token_id}";
 /// POST: `DashboardSession`.
 pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 
@@ -173,6 +177,8 @@ pub const INSTANCE_REPORTS: &str = "/v1/instance/reports";
 
 /// No client certificate. POST `JoinRequest`: `LaunchResponse`, or `ErrorCode::NoVacancy`.
 pub const JOIN: &str = "/v1/join";
+/// No client certificate. POST `NodeJoinRequest`: `NodeJoinResponse`.
+pub const NODE_JOIN: &str = "/v1/node-join";
 /// Any role. POST `RenewalRequest`: `RenewalResponse`, for the caller's own identity.
 pub const CERTIFICATE_RENEWAL: &str = "/v1/certificate-renewal";
 

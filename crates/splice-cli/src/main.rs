@@ -30,7 +30,7 @@ enum Command {
     /// Run a local cluster on loopback addresses until SIGINT or SIGTERM.
     #[cfg(feature = "tools")]
     Dev(splice_lab::command::DevArguments),
-    /// Create a cluster's certificate authority and one directory per node.
+    /// Create a cluster's certificate authority and one directory per node, or join a cluster.
     Init(splice_init::command::InitArguments),
     /// Replace the cluster's certificate authority, in three steps that cost no connection.
     RotateCa(splice_init::rotation::RotationArguments),

@@ -185,6 +185,11 @@ impl SigningRequest {
         Self::for_key(&generate_key()?)
     }
 
+    /// Reads a private key, and creates its request.
+    pub fn load(key_file: &Path) -> Result<Self, Error> {
+        Self::for_key(&KeyPair::from_pem(&read_pem_file(key_file)?)?)
+    }
+
     pub(crate) fn for_key(key: &KeyPair) -> Result<Self, Error> {
         let csr_pem = CertificateParams::default().serialize_request(key)?.pem()?;
         Ok(Self { csr_pem, private_key_pem: key.serialize_pem() })

@@ -231,7 +231,7 @@ pub(crate) fn open_authority(
 
 /// Issues the gateways' development certificate. Its authority is separate from the cluster's, so
 /// a client that trusts it trusts nothing on the private network.
-fn issue_public_certificate(
+pub(crate) fn issue_public_certificate(
     directory: &Path,
     topology: &Topology,
     purpose: Purpose,

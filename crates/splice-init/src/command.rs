@@ -6,20 +6,25 @@ use anyhow::{Context, Result};
 
 use crate::{
     cluster::{Purpose, initialize_cluster},
+    join::{JoinArguments, join_cluster},
     layout,
     node_config::generate_config,
     setting::SettingArguments,
     topology::{NodeSpec, Role, Topology},
 };
 
+/// Fails for a file that a node of that role would refuse.
+pub type ConfigValidator = fn(Role, toml::Table) -> Result<()>;
+
 /// Arguments of `splice init`.
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "Without --topology or addresses, the cluster has one node of each role on \
-                        127.0.0.1. To add nodes later, repeat the command with them appended."
+                        127.0.0.1. To add nodes later, repeat the command with them appended, \
+                        or use --join on each new machine."
 )]
 pub struct InitArguments {
-    /// Where to write the certificate authority and one directory per node.
+    /// Where to write the certificate authority and one directory per node. With --join, the node's files.
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
     /// A TOML file with one [[node]] table per node.
@@ -35,18 +40,19 @@ pub struct InitArguments {
     #[arg(long, value_name = "IPS", value_delimiter = ',', requires = "control")]
     host: Vec<IpAddr>,
     #[command(flatten)]
+    join: JoinArguments,
+    #[command(flatten)]
     overrides: SettingArguments,
 }
 
 /// Creates a cluster's files, and prints the command that runs each new node.
-///
-/// `validate_config` fails for a file that a node of that role would refuse.
-pub fn run_init(
-    arguments: InitArguments,
-    validate_config: fn(Role, toml::Table) -> Result<()>,
-) -> Result<()> {
+pub fn run_init(arguments: InitArguments, validate_config: ConfigValidator) -> Result<()> {
+    let InitArguments { directory, join, overrides, .. } = &arguments;
+    if let Some(token) = join.read_token()? {
+        return join_cluster(token, join, directory, &overrides.settings, validate_config);
+    }
     let mut topology = arguments.load_topology()?;
-    topology.apply_settings(&arguments.overrides.settings)?;
+    topology.apply_settings(&overrides.settings)?;
     topology.validate()?;
     let control_addresses = topology.list_control_addresses();
     for node in &topology.nodes {
@@ -54,7 +60,6 @@ pub fn run_init(
         validate_config(node.role, config)
             .with_context(|| format!("the configuration of {} is invalid", node.name))?;
     }
-    let directory = &arguments.directory;
     let nodes = initialize_cluster(directory, &topology, Purpose::Deployment)?;
 
     let kept_count = topology.nodes.len() - nodes.len();

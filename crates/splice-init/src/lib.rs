@@ -7,6 +7,7 @@ pub mod setting;
 pub mod topology;
 
 mod cluster;
+mod join;
 mod node_config;
 mod users;
 

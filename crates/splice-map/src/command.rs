@@ -157,6 +157,7 @@ pub enum Command {
     },
     UpdateOutbound(#[serde(with = "As::<Stored>")] splice_api::OutboundUpdate),
     Ban(crate::BanCommand),
+    NodeToken(crate::NodeTokenCommand),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

@@ -1,14 +1,21 @@
 //! `splice key`.
 
-use std::{path::PathBuf, time::SystemTime};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use splice_api::{ForceQuery, Key, KeyAdmission, RevocationRequest, path};
+use splice_api::{
+    CreatedNodeToken, ForceQuery, JoiningRole, Key, KeyAdmission, NodeToken, NodeTokenRequest,
+    RevocationRequest, path,
+};
 
 use super::{
     gateway::commit_unless_live,
-    output::{Output, format_table},
+    output::{Output, format_table, format_time},
+    parse::{parse_name, parse_seconds, to_milliseconds},
     session::Session,
 };
 
@@ -33,6 +40,26 @@ pub enum KeyCommand {
         /// Also revoke the key of a live gateway, which resets its clients.
         #[arg(long)]
         force: bool,
+    },
+    /// Print a token with which a new machine runs `splice init --join`, without the root key.
+    Token {
+        /// The role of the nodes that may join.
+        #[arg(long, value_name = "agent|gateway")]
+        role: JoiningRole,
+        /// The token expires after this time, at most 86400. Default: 3600.
+        #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+        lifetime: Option<Duration>,
+        /// The number of nodes that may join, at most 10000. Default: 1.
+        #[arg(long, value_name = "N")]
+        max_uses: Option<u32>,
+    },
+    /// List the valid tokens of `key token`, and the nodes that have joined with each.
+    ListTokens,
+    /// Revoke a token of `key token`. The nodes that have joined keep their keys.
+    RevokeToken {
+        /// The id that `key list-tokens` shows.
+        #[arg(value_parser = parse_name)]
+        token_id: String,
     },
 }
 
@@ -78,6 +105,19 @@ pub async fn run_command(session: &Session, command: KeyCommand) -> Result<()> {
                 commit_unless_live(&request.json(&RevocationRequest { target })).await?;
             output.print(&committed, |_| message)
         }
+        KeyCommand::Token { role, lifetime, max_uses } => {
+            let body =
+                NodeTokenRequest { role, lifetime_ms: lifetime.map(to_milliseconds), max_uses };
+            let request = client.post(path::NODE_TOKENS).json(&body);
+            output.print_response(request, |created: CreatedNodeToken| created.token).await
+        }
+        KeyCommand::ListTokens => {
+            output.print_response(client.get(path::NODE_TOKENS), format_tokens).await
+        }
+        KeyCommand::RevokeToken { token_id } => {
+            let request = client.delete(path::fill_parameter(path::NODE_TOKEN, &token_id));
+            session.commit(request, format!("revoked node token {token_id}")).await
+        }
     }
 }
 
@@ -86,4 +126,18 @@ fn format_keys(keys: Vec<Key>) -> String {
         [key.subject, key.key_id, if key.is_revoked { "revoked" } else { "active" }.to_owned()]
     });
     format_table(["SUBJECT", "KEY ID", "STATE"], rows)
+}
+
+fn format_tokens(tokens: Vec<NodeToken>) -> String {
+    let rows = tokens.into_iter().map(|token| {
+        [
+            token.token_id,
+            token.role.to_string(),
+            format_time(token.expires_at_ms),
+            token.created_by,
+            format!("{}/{}", token.joined_nodes.len(), token.max_uses),
+            token.joined_nodes.join(","),
+        ]
+    });
+    format_table(["TOKEN ID", "ROLE", "EXPIRES", "CREATED BY", "USES", "NODES"], rows)
 }

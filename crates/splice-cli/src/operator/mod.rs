@@ -81,7 +81,7 @@ pub enum OperatorCommand {
     /// List the destinations to which an unmodified server's own connections survive moves.
     #[command(subcommand)]
     Outbound(outbound::OutboundCommand),
-    /// Issue keys to operators, viewers and matchmakers, and list and revoke any key.
+    /// Issue keys to operators, viewers and matchmakers, and tokens to new nodes. List and revoke them.
     #[command(subcommand)]
     Key(key::KeyCommand),
     #[command(flatten)]

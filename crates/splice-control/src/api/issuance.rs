@@ -121,7 +121,7 @@ pub(super) async fn renew_certificate(
     Ok(Json::new(&RenewalResponse { certificate_chain_pem }))
 }
 
-fn hash_text(text: &str) -> [u8; 32] {
+pub(super) fn hash_text(text: &str) -> [u8; 32] {
     digest(&SHA256, text.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 

@@ -32,6 +32,7 @@ mod evacuations;
 mod issuance;
 mod keys;
 mod moves;
+mod node_tokens;
 mod nodes;
 mod peer;
 mod redaction;
@@ -129,6 +130,9 @@ fn register_endpoints() -> Registry {
 
             Post KEYS keys::admit_key, "Admit a new key of a revoked name";
             Post REVOCATIONS keys::revoke_keys, "Revoke a key, or the keys of a subject";
+            Post NODE_TOKENS node_tokens::create_token, "Create a token for new hosts or gateways";
+            Get NODE_TOKENS node_tokens::list_tokens, "List the valid node tokens, without secrets";
+            Delete NODE_TOKEN node_tokens::revoke_token, "Revoke a node token";
             Post MEMBERS cluster::add_member, "Add a control node";
             Delete MEMBER cluster::remove_member, "Remove a control node";
             Get BACKUP cluster::get_backup, "Get a snapshot of the map";
@@ -200,6 +204,7 @@ fn register_endpoints() -> Registry {
         }
         Access::Token => {
             Post JOIN issuance::join_service, "Start an instance with a join token";
+            Post NODE_JOIN node_tokens::join_node, "Certify a new host or gateway with a node token";
         }
     }
 }

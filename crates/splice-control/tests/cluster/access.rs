@@ -79,7 +79,7 @@ async fn every_endpoint_refuses_a_missing_certificate_and_each_wrong_role() {
         let expected_role = match path.split('/').collect::<Vec<_>>()[1..] {
             ["v1", role @ ("gateway" | "agent" | "instance"), _] => role,
             ["v1", "certificate-renewal" | "openapi.json"] => "any",
-            ["v1", "join"] => continue,
+            ["v1", "join" | "node-join"] => continue,
             ["raft", _] => "control",
             _ => "operator",
         };

@@ -29,6 +29,7 @@ impl RouteMap {
             | Command::RegisterGateway { .. }
             | Command::RemoveGateway { .. }
             | Command::ForceRestore { .. }
+            | Command::NodeToken(crate::NodeTokenCommand::Revoke { .. })
             | Command::RecordAudit { .. }
             | Command::RecordKey(_)
             | Command::AdmitKey { .. }

@@ -60,6 +60,7 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
             format!("restore a backup of {} bytes with force", backup.len())
         }
         Command::Ban(command) => return command.describe_action(),
+        Command::NodeToken(command) => command.describe_action(),
         Command::Template(command) => command.describe_action(),
         Command::RecordKey(_) | Command::RecordReply { .. } => return None,
         Command::UpdateOutbound(update) => crate::outbound::describe_update(update),

@@ -74,6 +74,15 @@ impl KeyRegistry {
         self.active.get(subject).map_or(&[], Vec::as_slice)
     }
 
+    pub(crate) fn is_subject_revoked(&self, subject: &str) -> bool {
+        self.min_issue_times_s.contains_key(subject)
+    }
+
+    /// Returns whether `key_id` is revoked, or recorded for any subject.
+    pub(crate) fn is_key_known(&self, key_id: &str) -> bool {
+        self.revoked.contains_key(key_id) || self.active.values().flatten().any(|it| it == key_id)
+    }
+
     pub fn list_keys(&self) -> Vec<Key> {
         let active = (self.active.iter()).flat_map(|(subject, key_ids)| {
             key_ids.iter().map(move |key_id| (subject, key_id, false))

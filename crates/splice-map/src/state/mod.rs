@@ -118,6 +118,8 @@ pub(crate) struct Cluster {
     pub zone_power_offs_ms: BTreeMap<String, u64>,
     #[serde(with = "As::<crate::Since5>")]
     pub bans: crate::bans::Bans,
+    #[serde(with = "As::<crate::Since5>")]
+    pub node_tokens: crate::node_tokens::NodeTokens,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

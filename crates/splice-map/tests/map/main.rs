@@ -20,6 +20,7 @@ mod large_fleet;
 mod loss;
 mod lost_cluster;
 mod move_blockers;
+mod node_tokens;
 mod ownership;
 mod placement;
 mod policy;
