@@ -53,7 +53,7 @@ pub struct Options {
     /// Also pass new clients through admission and the handshake queue, while one source floods them.
     #[arg(long = "floods")]
     pub has_floods: bool,
-    /// Also pass tunnels and their TCP clients from one gateway to another.
+    /// Also pass tunnels and their clients from one gateway to another.
     #[arg(long = "evacuations")]
     pub has_evacuations: bool,
     /// Also cut gateways off from control, and let them ask their peers for newer holders.
@@ -63,7 +63,7 @@ pub struct Options {
     #[arg(long = "replica-releases", requires = "has_replicas")]
     pub has_replica_releases: bool,
     /// Also run players on plain UDP, beside forged sources, and pass one port between the services.
-    #[arg(long = "udp", conflicts_with_all = ["has_route_changes", "has_evacuations"])]
+    #[arg(long = "udp", conflicts_with = "has_route_changes")]
     pub has_udp: bool,
 }
 

@@ -1,6 +1,9 @@
 //! Players on plain UDP, the service's side of their flows, and the checks of each reply.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+};
 
 use serde::{Deserialize, Serialize};
 use splice_api::{ListenUrl, ServiceUpdate};
@@ -14,6 +17,7 @@ use crate::{
 };
 
 pub const IDLE_TIMEOUT_MS: u64 = 3000;
+pub const PUBLIC_IP: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// It passes from one service to the other. Each also has a port of its own, after this one.
 const SHARED_PORT: u16 = 7000;
 const MAX_PLAYER_COUNT: usize = 4;
@@ -21,7 +25,7 @@ const MAX_PLAYER_COUNT: usize = 4;
 const FORGED_IP: [u8; 4] = [192, 0, 2, 99];
 
 pub struct Player {
-    public_port: u16,
+    pub public_port: u16,
     sent_count: u32,
     send_time_ms: u64,
     last_reply: Option<Reply>,
@@ -89,12 +93,9 @@ pub fn draw_datagrams(
     players: &mut Vec<usize>,
     environment: &mut Environment,
 ) -> Vec<(FlowPath, Vec<u8>)> {
-    let draw_port = |it: &mut Environment| {
-        SHARED_PORT + it.draw_index(2 * SERVICE_COUNT).saturating_sub(1) as u16
-    };
     let create_path = |client_address: SocketAddr, port| FlowPath {
         client_address,
-        public_address: ([127, 0, 0, 1], port).into(),
+        public_address: (PUBLIC_IP, port).into(),
     };
     players.retain(|_| !environment.is_draining && environment.draw_bool(0.995));
     if environment.is_draining {
@@ -129,6 +130,10 @@ pub fn draw_datagrams(
         datagrams.push((create_path(source, draw_port(environment)), Vec::new()));
     }
     datagrams
+}
+
+pub fn draw_port(environment: &mut Environment) -> u16 {
+    SHARED_PORT + environment.draw_index(2 * SERVICE_COUNT).saturating_sub(1) as u16
 }
 
 pub fn check_reply(path: FlowPath, data: &[u8], environment: &mut Environment) {

@@ -296,6 +296,15 @@ mod tests {
     }
 
     #[test]
+    fn evacuation_keeps_each_udp_flow_with_its_service() {
+        let options = Options { has_evacuations: true, has_udp: true, ..Options::default() };
+        let coverage = run_seeds(0..60, options).expect("seed failed");
+        for name in ["evacuated players", "aborted batches", "datagrams of former players"] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
     fn target_refuses_a_tunnel_that_is_ahead_of_its_map() {
         run_simulation(2167, Options { has_evacuations: true, ..Options::default() });
     }

@@ -11,6 +11,8 @@ use splice_gateway_core::{
 
 use super::{
     Gateway,
+    flow_batches::FlowBatch,
+    flows::FlowExport,
     upgrade::{Export, export_tunnel},
 };
 use crate::{clients::SharedPeer, environment::Environment, world::World};
@@ -33,6 +35,8 @@ pub struct Evacuation {
     source: Source,
     /// The batch in progress, at the source.
     batch: Batch,
+    /// Those of its UDP ports.
+    players: Vec<usize>,
     target: Target<Batch>,
     requests: VecDeque<Request>,
     replies: VecDeque<Reply>,
@@ -40,12 +44,16 @@ pub struct Evacuation {
 }
 
 enum Request {
-    Batch(BatchId, Vec<Export>),
+    Batch(BatchId, Vec<Export>, Vec<FlowExport>),
     Decision(Decision),
 }
 
 /// Tunnels that belong to no worker.
-type Batch = Vec<(Export, Arc<Service>, BudgetReservation)>;
+#[derive(Default)]
+struct Batch {
+    tunnels: Vec<(Export, Arc<Service>, BudgetReservation)>,
+    flows: FlowBatch,
+}
 
 impl World {
     /// Kills, pauses or cuts off either gateway of the evacuation in progress.
@@ -100,6 +108,7 @@ impl Evacuation {
             target,
             requests,
             replies,
+            players: Vec::new(),
             batch_count: 0,
         })
     }
@@ -134,6 +143,7 @@ impl Evacuation {
             // Its new `Hello` replaces the earlier connection, and its decisions are lost.
             (self.source, self.batch, self.target, self.requests, self.replies) =
                 Default::default();
+            self.players.clear();
             self.start_counts[0] = source.start_count;
         }
         if !(self.source.is_idle() || is_source_running && is_target_running && is_connected) {
@@ -182,7 +192,7 @@ impl Evacuation {
     }
 
     fn iter_peers(&self) -> impl Iterator<Item = &SharedPeer> {
-        self.batch.iter().flat_map(|(export, ..)| &export.peers)
+        self.batch.tunnels.iter().flat_map(|(export, ..)| &export.peers)
     }
 
     fn offer_batch(&mut self, source: &mut Gateway, environment: &mut Environment) {
@@ -199,16 +209,24 @@ impl Evacuation {
             keys.clients.iter().for_each(|key| _ = worker.legs.remove(key));
             let reservation =
                 export.decode_backend().reserve_budget(&process.settings, environment.now());
-            self.batch.push((export, service.clone(), reservation.expect("the state is valid")));
+            self.batch.tunnels.push((
+                export,
+                service.clone(),
+                reservation.expect("the state is valid"),
+            ));
             true
         });
         worker.run_actions(environment);
-        self.batch_count += usize::from(!self.batch.is_empty() || environment.draw_bool(0.2));
-        if !self.batch.is_empty() {
+        if environment.options.has_udp {
+            (self.batch.flows, self.players) = source.take_flow_batch(environment);
+        }
+        let is_empty = self.batch.tunnels.is_empty() && self.batch.flows.is_empty();
+        self.batch_count += usize::from(!is_empty || environment.draw_bool(0.2));
+        if !is_empty {
             let id = self.source.offer_batch(environment.now() + STAGING_TIMEOUT);
             environment.print_trace(&source.name, ("offer", id));
-            self.requests
-                .push_back(Request::Batch(id, self.batch.iter().map(|it| it.0.clone()).collect()));
+            let exports = self.batch.tunnels.iter().map(|it| it.0.clone()).collect();
+            self.requests.push_back(Request::Batch(id, exports, self.batch.flows.list_exports()));
         }
     }
 
@@ -228,9 +246,10 @@ impl Evacuation {
             SourceAction::Abort(decision) => {
                 environment.count_event("aborted batches");
                 self.requests.push_back(Request::Decision(decision));
+                source.players.append(&mut self.players);
                 source.import_batch(std::mem::take(&mut self.batch), target, environment);
             }
-            SourceAction::Release => self.batch.clear(),
+            SourceAction::Release => self.batch = Batch::default(),
             SourceAction::Fail => panic!("P11: a target that runs has lost a committed batch"),
         }
     }
@@ -243,7 +262,7 @@ impl Evacuation {
         environment: &mut Environment,
     ) {
         let reply = match request {
-            Request::Batch(id, exports) => self.target.start_staging(id).map(|_| {
+            Request::Batch(id, exports, flows) => self.target.start_staging(id).map(|_| {
                 let process = target.processes.last().expect("a gateway has a process");
                 let stage_tunnel = |export: Export| {
                     let backend = export.decode_backend();
@@ -251,7 +270,10 @@ impl Evacuation {
                     let reservation = backend.reserve_budget(&process.settings, environment.now());
                     Some((export, service, reservation.ok()?))
                 };
-                let batch: Option<Batch> = exports.into_iter().map(stage_tunnel).collect();
+                let tunnels: Option<_> = exports.into_iter().map(stage_tunnel).collect();
+                let batch = tunnels
+                    .zip(FlowBatch::stage(flows, process, environment))
+                    .map(|(tunnels, flows)| Batch { tunnels, flows });
                 let is_valid = BudgetReservation::check_budget(&process.settings).is_ok();
                 self.target
                     .finish_staging(id, batch.filter(|_| is_valid && environment.draw_bool(0.9)))
@@ -259,7 +281,11 @@ impl Evacuation {
             Request::Decision(decision) => match self.target.handle_decision(decision) {
                 Some(TargetAction::Activate(batch, reply)) => {
                     environment.count_event("evacuated batches");
-                    for peer in batch.iter().flat_map(|(export, ..)| &export.peers) {
+                    for _ in &self.players {
+                        environment.count_event("evacuated players");
+                    }
+                    target.players.append(&mut self.players);
+                    for peer in batch.tunnels.iter().flat_map(|(export, ..)| &export.peers) {
                         source.clients.pass_peer(peer, &mut target.clients);
                     }
                     target.import_batch(batch, source, environment);
@@ -275,7 +301,8 @@ impl Evacuation {
 
 impl Gateway {
     fn import_batch(&mut self, batch: Batch, other: &Gateway, environment: &mut Environment) {
-        for (export, service, reservation) in batch {
+        self.import_flow_batch(batch.flows, environment);
+        for (export, service, reservation) in batch.tunnels {
             let workers =
                 [&*self, other].into_iter().flat_map(|it| &it.processes).flat_map(|it| &it.workers);
             let is_served = (workers.flat_map(|worker| worker.legs.values()))

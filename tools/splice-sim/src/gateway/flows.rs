@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use splice_gateway_core::{
-    Admission, BackendKeys, BackendState, Directory,
+    Admission, BackendKeys, BackendState, Directory, Service,
     udp::{DropReason, FlowResources, FlowState, UdpOptions, select_worker},
 };
 
@@ -19,8 +19,9 @@ use crate::{
 };
 
 /// The flows of one port, with their tunnel unless they have ended.
+#[derive(Clone)]
 pub(super) struct FlowExport {
-    port: u16,
+    pub port: u16,
     state: Vec<u8>,
     links: Vec<Link>,
 }
@@ -62,31 +63,35 @@ impl Worker {
         let port = backend.udp_port.expect("the tunnel carries flows");
         let flows = keys.clients.iter().map(|&key| self.flows.export_flow(key, self.core.now()));
         let links = keys.links.iter().map(|key| self.links[key].clone()).collect();
-        FlowExport { port, state: encode_state(Some(backend), flows.collect()), links }
+        FlowExport { links, ..FlowExport::new(port, Some(backend), flows.collect()) }
     }
 
     pub(super) fn export_ended_flows(&self) -> impl Iterator<Item = FlowExport> {
         let ports = self.flows.export_ended_flows(self.core.now()).into_iter();
-        ports.map(|(port, it)| FlowExport {
-            port,
-            state: encode_state(None, it),
-            links: Vec::new(),
-        })
+        ports.map(|(port, it)| FlowExport::new(port, None, it))
     }
 }
 
 impl Process {
-    pub(super) fn import_flows(&mut self, export: FlowExport, environment: &mut Environment) {
-        let (backend, flows): (Option<BackendState>, Vec<FlowState>) =
-            postcard::from_bytes_exact(&export.state).expect("the state decodes");
+    /// Without `service`, the directory must have that of the tunnel.
+    pub(super) fn import_flows(
+        &mut self,
+        export: FlowExport,
+        service: Option<Arc<Service>>,
+        environment: &mut Environment,
+    ) {
+        let (backend, flows) = export.decode_state();
         let index = select_worker(export.port, self.workers.len());
         let (worker, now) = (&mut self.workers[index], environment.now());
         worker.start_turn(environment);
+        worker.flows.remove_superseded_flows(&flows, &mut worker.core);
         let Some(mut backend) = backend else {
             return flows.into_iter().for_each(|flow| worker.flows.import_flow(flow, None, now));
         };
         backend.udp_port = Some(export.port);
-        let service = self.directory.get_service(backend.service_id).expect("the offer has it");
+        let service = service
+            .or_else(|| self.directory.get_service(backend.service_id))
+            .expect("the offer has it");
         let keys = worker.core.import_backend(&service, backend, LegKey::Flow);
         let keys = keys.expect("the state is valid");
         worker.links.extend(keys.links.into_iter().map(|(key, _)| key).zip(export.links));
@@ -97,6 +102,14 @@ impl Process {
     }
 }
 
-fn encode_state(backend: Option<BackendState>, flows: Vec<FlowState>) -> Vec<u8> {
-    postcard::to_vec(&(backend, flows)).expect("the state is serializable")
+impl FlowExport {
+    /// Returns an export without links.
+    pub(super) fn new(port: u16, backend: Option<BackendState>, flows: Vec<FlowState>) -> Self {
+        let state = postcard::to_vec(&(backend, flows)).expect("the state is serializable");
+        Self { port, state, links: Vec::new() }
+    }
+
+    pub(super) fn decode_state(&self) -> (Option<BackendState>, Vec<FlowState>) {
+        postcard::from_bytes_exact(&self.state).expect("the state decodes")
+    }
 }

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod evacuation;
+mod flow_batches;
 mod flows;
 mod leg;
 mod peer_routes;

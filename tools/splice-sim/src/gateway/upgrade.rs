@@ -182,7 +182,9 @@ impl Upgrade {
         let input = match &export {
             None if self.is_waiting_for_workers => SuccessorInput::WorkersIdle,
             None => {
-                self.flow_exports.drain(..).for_each(|it| process.import_flows(it, environment));
+                self.flow_exports
+                    .drain(..)
+                    .for_each(|it| process.import_flows(it, None, environment));
                 SuccessorInput::End
             }
             Some(it) => SuccessorInput::Tunnel {
