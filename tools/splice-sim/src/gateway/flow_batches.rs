@@ -12,7 +12,9 @@ use crate::{
 
 /// Whole ports, which belong to no worker.
 #[derive(Default)]
-pub(super) struct FlowBatch(Vec<(FlowExport, Option<(Arc<Service>, BudgetReservation)>)>);
+pub(super) struct FlowBatch(Vec<(FlowExport, Option<Tunnel>)>);
+
+type Tunnel = (Arc<Service>, BudgetReservation);
 
 impl FlowBatch {
     /// Returns `None` if `process` refuses one of `exports`.
