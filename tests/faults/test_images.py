@@ -19,6 +19,8 @@ from forwarded_server import list_descendants
 from lab import run_lab
 
 HOLDER_TIMEOUT_S = 3
+# A later attempt has another target, and a higher epoch.
+FIRST_RELEASE_LOG = "released the service epoch=2 "
 SCHEMES = ("tcp", "tls", "quic")
 VICTIMS = ("source", "target", "gateway", "source_host", "target_host")
 # `skeleton` is the target's copy of the server, as the kernel's OOM killer would choose it.
@@ -88,6 +90,10 @@ def test_promises_hold_for_an_image(cell: Cell, tmp_path: Path) -> None:
                 cell, time.monotonic() - start_time
             )
             load.wait_for_progress()
+            if "source" not in cell.list_victim_instances():
+                # While the source is healthy, only its release to the lost target excuses a loss.
+                source = handover.instances["source"]
+                service.history.is_takeover_allowed &= service.has_logged(source, FIRST_RELEASE_LOG)
             service.run_move()
             load.wait_for_progress()
         service.check_history()
