@@ -1,8 +1,9 @@
 """The scheduler gives a process image only to a host with its CPU features, and memory for it."""
 
+import contextlib
 import os
 import re
-import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -12,8 +13,6 @@ from forwarded_server import EvaluatingClient, build_evaluating_command, create_
 
 FREE_MIB = 100
 HEAP_MIB = 150
-# A target inherits the requirements of its source until its own first report.
-REPORT_DELAY_S = 1
 
 
 def restart_with_file(cluster: Cluster, agent: Node, path: str, pattern: str, text: str) -> None:
@@ -71,40 +70,63 @@ def test_image_moves_only_to_a_fit_host(tmp_path: Path) -> None:
             assert client.evaluate("heap.count(b'x')") == HEAP_MIB << 20
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a mount over /proc needs root")
-@pytest.mark.parametrize(
-    "loader",
-    # `ldconfig` is linked statically, so it maps no library.
-    ["import _bz2", "os.spawnl(os.P_WAIT, '/sbin/ldconfig', 'ldconfig', '-V')"],
-    ids=["library", "child"],
-)
-def test_code_loaded_on_a_newer_cpu_requires_its_features(tmp_path: Path, loader: str) -> None:
-    with run_dev_cluster(tmp_path, "--control-nodes=1", "--gateways=1", "--hosts=3") as cluster:
+@contextlib.contextmanager
+def run_server_on_older_cpu(
+    directory: Path, hidden_features: str, *variables: str
+) -> Iterator[tuple[Cluster, EvaluatingClient]]:
+    """Start a server on the first of three hosts, which lacks `hidden_features`."""
+    with run_dev_cluster(directory, "--control-nodes=1", "--gateways=1", "--hosts=3") as cluster:
         old, *newer_hosts = cluster.agents
-        restart_with_file(cluster, old, "/proc/cpuinfo", " popcnt", "")
+        restart_with_file(cluster, old, "/proc/cpuinfo", f" ({hidden_features})\\b", "")
+
+        def has_new_report() -> bool:
+            loads = {it["name"]: it["load"] for it in cluster.run_json("host", "list")}
+            features = [(loads[it.name] or {}).get("cpu_features") for it in cluster.agents]
+            return all(features) and features[0] != features[1]
+
+        wait_until(has_new_report, "the agents' heartbeats")
         for agent in newer_hosts:
             cluster.run_command("host", "cordon", agent.name)
-        address = create_tcp_service(cluster, "server", build_evaluating_command())
+        command = ["env", *variables, *build_evaluating_command()]
+        address = create_tcp_service(cluster, "server", command)
         for agent in newer_hosts:
             cluster.run_command("host", "uncordon", agent.name)
-
-        def count_attempts_of_refused_move() -> int:
-            move = cluster.run_json("move", "server", f"--to={old.name}", check=False)
-            assert "lacks the CPU features popcnt" in (move["reason"] or ""), move
-            return int(move["attempt_count"])
-
-        def is_refused_by_scheduler() -> bool:
-            return count_attempts_of_refused_move() == 0
-
         with EvaluatingClient(address) as client:
             assert cluster.get_holder("server")["host"] == old.name
-            for agent in newer_hosts[0], old, newer_hosts[0]:
-                cluster.run_command("move", "server", f"--to={agent.name}")
-            assert client.execute(loader) is None
-            wait_until(is_refused_by_scheduler, "the report of the new features")
-
-            # The requirement travels with the image.
-            cluster.run_command("move", "server", f"--to={newer_hosts[1].name}")
-            time.sleep(REPORT_DELAY_S)
-            count_attempts_of_refused_move()
+            yield cluster, client
             assert client.evaluate("1 + 1") == 2
+
+
+def wait_for_refusal_by_scheduler(cluster: Cluster, host: str, cause: str) -> None:
+    """Until the scheduler has the image's requirements, the target must refuse."""
+
+    def is_refused_by_scheduler() -> bool:
+        move = cluster.run_json("move", "server", f"--to={host}", check=False)
+        assert cause in (move["reason"] or ""), move
+        return bool(move["attempt_count"] == 0)
+
+    wait_until(is_refused_by_scheduler, "the image's requirements")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount over /proc needs root")
+def test_image_needs_the_features_of_every_host_that_it_has_run_on(tmp_path: Path) -> None:
+    """The server may have run `cpuid` on the newer host, which no system call shows."""
+    with run_server_on_older_cpu(tmp_path, "popcnt") as (cluster, _):
+        old, *newer_hosts = cluster.agents
+        for agent in newer_hosts:
+            cluster.run_command("move", "server", f"--to={agent.name}")
+            wait_for_refusal_by_scheduler(cluster, old.name, "lacks the CPU features popcnt")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount over /proc needs root")
+@pytest.mark.parametrize("is_bound_now", [False, True])
+def test_image_from_a_cpu_without_xsavec_gains_no_registers(
+    tmp_path: Path, is_bound_now: bool
+) -> None:
+    variables = ["LD_BIND_NOW=1"] if is_bound_now else []
+    with run_server_on_older_cpu(tmp_path, "xsavec|avx", *variables) as (cluster, _):
+        newer_host = cluster.agents[1].name
+        if is_bound_now:
+            cluster.run_command("move", "server", f"--to={newer_host}")
+        else:
+            wait_for_refusal_by_scheduler(cluster, newer_host, "has the registers of avx,")

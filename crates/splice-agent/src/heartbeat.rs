@@ -26,6 +26,7 @@ pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>) {
             cpu_percent: current.compute_busy_percent(previous),
             available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
             cpu_features,
+            is_root_user: Some(rustix::process::geteuid().is_root()),
             missing_address_count: host.metrics.missing_addresses.get() as u32,
             has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,
             release: Some(splice_api::Release::get_current()),

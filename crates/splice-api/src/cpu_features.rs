@@ -28,6 +28,15 @@ impl CpuFeatures {
     pub fn find_missing(self, host: Self) -> Option<Self> {
         Some(Self(self.0 & !host.0)).filter(|missing| missing.0 != 0)
     }
+
+    /// Returns the features that `host` has too, if there are any.
+    pub fn find_common(self, host: Self) -> Option<Self> {
+        Some(Self(self.0 & host.0)).filter(|common| common.0 != 0)
+    }
+
+    pub fn add_all(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
 }
 
 impl<Name: AsRef<str>> FromIterator<Name> for CpuFeatures {

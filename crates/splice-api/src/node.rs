@@ -56,6 +56,8 @@ pub struct AgentHeartbeat {
     /// `None` if unknown.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub cpu_features: Option<crate::CpuFeatures>,
+    /// Whether the agent runs its instances as root. `None` if unknown.
+    pub is_root_user: Option<bool>,
 }
 
 /// A registered host.
@@ -226,8 +228,11 @@ pub struct InstanceHeartbeat {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct HostRequirements {
-    /// What the program could detect at its start. Runtimes cache that.
+    /// What the program could detect on its hosts so far. Runtimes cache that.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub cpu_features: crate::CpuFeatures,
     pub memory_bytes: u64,
+    /// The features with registers for which the program has reserved no space.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub excluded_cpu_features: crate::CpuFeatures,
 }

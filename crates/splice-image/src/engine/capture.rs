@@ -13,7 +13,7 @@ use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close
 use super::descriptors::table::Table;
 use super::descriptors::table::snapshot::Snapshot;
 use super::files::{DirectorySource, FileCatalog};
-use super::host::{HostDifferences, HostIdentity};
+use super::host::{CPU_FEATURES, HostDifferences, HostIdentity};
 use super::parallel::run_both;
 use super::process_state::capture_states;
 use super::program::ProgramState;
@@ -174,7 +174,7 @@ impl Capture<'_> {
         self.writer.send(&Record::Header {
             root_pid: launch.root.pid,
             host,
-            required_features: self.program.list_required_features(),
+            required_features: CPU_FEATURES.clone(),
             clocks: self.clocks.take_sample(),
         })?;
         if let Some(table) = self.program.monitor.identities.get() {

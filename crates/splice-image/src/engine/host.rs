@@ -54,17 +54,18 @@ impl HostIdentity {
         Ok(Self { cpu_features, vdso: read_vdso(root)?.1, is_root_user })
     }
 
-    /// `required_features` includes those of this host, on which the program started.
+    /// `self` is the program's first host, and `required_features` are those of the source.
     pub fn check_target(&self, target: &Self, required_features: &BTreeSet<String>) -> Result<()> {
         let refusals = RefusalList::default();
         let refuse = |text: String| refusals.add(Cause::IncompatibleTarget(text).into());
-        if let Err(cause) = check_cpu_features(required_features) {
-            refusals.add(cause.into());
+        let missing = required_features.difference(&target.cpu_features).map(String::as_str);
+        let missing = Vec::from_iter(missing).join(", ");
+        if !missing.is_empty() {
+            refuse(format!("lacks the CPU features {missing}"));
         }
-        // The target's sidecar has the service's environment too.
-        let is_bound_now = std::env::var_os("LD_BIND_NOW").is_some_and(|value| !value.is_empty());
-        let larger_state = find_larger_state(&self.cpu_features, &target.cpu_features);
-        if let Some(feature) = larger_state.filter(|_| !is_bound_now) {
+        if let Some(feature) =
+            list_excluded_features(&self.cpu_features).intersection(&target.cpu_features).next()
+        {
             refuse(format!(
                 "has the registers of {feature}, for which the dynamic linker has reserved no space \
                  on the program's first CPU; start the service with --env LD_BIND_NOW=1"
@@ -78,22 +79,19 @@ impl HostIdentity {
     }
 }
 
-/// Fails unless this host has all of `required_features`.
-pub fn check_cpu_features(required_features: &BTreeSet<String>) -> Result<(), Cause> {
-    let missing = Vec::from_iter(required_features.difference(&CPU_FEATURES).map(String::as_str));
-    match missing.join(", ") {
-        names if names.is_empty() => Ok(()),
-        names => Err(Cause::IncompatibleTarget(format!("lacks the CPU features {names}"))),
-    }
+/// Returns the features that no host of a program may have, if it started on `origin`.
+pub fn list_excluded_features(origin: &BTreeSet<String>) -> BTreeSet<String> {
+    // Each sidecar has the service's environment too.
+    let is_bound_now = std::env::var_os("LD_BIND_NOW").is_some_and(|value| !value.is_empty());
+    list_larger_states(origin).filter(|_| !is_bound_now).map(String::from).collect()
 }
 
-/// Returns a feature of `target` whose registers overflow an XSAVE area that was sized on `origin`.
+/// Returns the features whose registers overflow an XSAVE area that was sized on `origin`.
 ///
 /// glibc saves all registers on the stack when it binds a function, and caches the size. XSAVEC skips
 /// the registers that the program has never used, and XSAVE writes them too.
-fn find_larger_state(origin: &BTreeSet<String>, target: &BTreeSet<String>) -> Option<&'static str> {
-    let is_added = |feature: &&str| target.contains(*feature) && !origin.contains(*feature);
-    REGISTER_FEATURES.into_iter().find(is_added).filter(|_| !origin.contains("xsavec"))
+fn list_larger_states(origin: &BTreeSet<String>) -> impl Iterator<Item = &'static str> {
+    REGISTER_FEATURES.into_iter().filter(|it| !origin.contains(*it) && !origin.contains("xsavec"))
 }
 
 fn list_cpu_features() -> BTreeSet<String> {
@@ -133,12 +131,8 @@ fn probe_kernel() -> Result<()> {
 
 #[test]
 fn only_an_origin_without_xsavec_cannot_gain_registers() {
-    let parse = |text: &str| text.split(' ').map(String::from).collect();
-    for (origin, target, expected) in [
-        ("xsave avx", "xsave xsavec avx avx512f", Some("avx512f")),
-        ("xsave avx", "xsave xsavec avx sha_ni", None),
-        ("xsave xsavec avx", "xsave xsavec avx avx512f", None),
-    ] {
-        assert_eq!(find_larger_state(&parse(origin), &parse(target)), expected);
+    for (origin, expected) in [("xsave avx", &["avx512f", "apx"][..]), ("xsave xsavec avx", &[])] {
+        let origin = origin.split(' ').map(String::from).collect();
+        assert_eq!(Vec::from_iter(list_larger_states(&origin)), expected);
     }
 }

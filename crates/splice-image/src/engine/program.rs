@@ -14,7 +14,7 @@ use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, Se
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SocketFlags, SocketType};
 
 use super::files::{HashCache, RootDirectory, WriteLog};
-use super::host::CPU_FEATURES;
+use super::host::{CPU_FEATURES, list_excluded_features};
 use super::process::Process;
 use super::process_state::InheritedSettings;
 use super::seccomp::filter::FILTER;
@@ -130,12 +130,11 @@ impl ProgramState {
     }
 
     pub(crate) fn get_requirements(&self) -> HostRequirements {
-        let memory_bytes = survey::measure_memory(self);
-        HostRequirements { cpu_features: self.list_required_features(), memory_bytes }
-    }
-
-    pub(super) fn list_required_features(&self) -> BTreeSet<String> {
-        &self.cpu_features | &self.monitor.observations.lock().features.cpu_features
+        HostRequirements {
+            cpu_features: CPU_FEATURES.clone(),
+            excluded_cpu_features: list_excluded_features(&self.cpu_features),
+            memory_bytes: survey::measure_memory(self),
+        }
     }
 }
 

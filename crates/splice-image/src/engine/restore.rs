@@ -12,7 +12,7 @@ use syscalls::Sysno;
 use super::batch::{Batch, words};
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
 use super::files::{DirectoryTarget, FileResolver};
-use super::host::{CPU_FEATURES, HostIdentity, check_cpu_features};
+use super::host::{CPU_FEATURES, HostIdentity};
 use super::identities::{TableBuilder, install_translation};
 use super::memory::pages::write_pages;
 use super::memory::vdso::VdsoRedirection;
@@ -244,8 +244,6 @@ impl Restorer {
 
     fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
         let start = Instant::now();
-        // The program may have loaded code since the header.
-        check_cpu_features(&state.features.cpu_features)?;
         self.files.apply_attributes()?;
         state.system_v.restore(&mut self.skeleton, self.program.get_launch()?.root.pid)?;
         self.descriptors.socket_files.add_identities(&mut self.identities)?;

@@ -111,7 +111,8 @@ fn create_fleet_with_hosts(hosts: &[(&str, u64)]) -> Fleet {
         fleet.host_loads.insert(format!("h{index}"), load);
     }
     let cpu_features = ["avx", "avx2"].into_iter().collect();
-    let requirements = Some(HostRequirements { cpu_features, memory_bytes: 2 << 30 });
+    let requirements =
+        Some(HostRequirements { cpu_features, memory_bytes: 2 << 30, ..Default::default() });
     // A later heartbeat without a statement must not erase them.
     for requirements in [requirements, None] {
         send_heartbeat(&mut fleet, InstanceHeartbeat { requirements, ..Default::default() });
@@ -144,6 +145,42 @@ fn new_holder_has_the_requirements_before_its_first_heartbeat() {
 }
 
 #[test]
+fn image_prefers_an_equal_cpu_and_cannot_return_from_a_newer_one() {
+    for equal_index in 0..4 {
+        let mut hosts = [("avx avx2 avx512f", 9)].repeat(4);
+        hosts[equal_index] = ("avx avx2", 9);
+        let (mut fleet, equal_host) =
+            (create_fleet_with_hosts(&hosts), format!("h{}", equal_index + 1));
+        assert_eq!(fleet.run_move(build_move("s0")).target.unwrap().host, equal_host);
+        let to = Some(format!("h{}", (equal_index + 1) % 4 + 1));
+        let record = fleet.run_move(MoveRequest { to, ..build_move("s0") });
+        assert_eq!(record.outcome, Some(MoveOutcome::Completed));
+        fleet.report(fleet.get_holder("s0").instance_id, InstanceReport::MovesAsImage);
+        let record = fleet.run_move(MoveRequest { to: Some(equal_host), ..build_move("s0") });
+        assert_contains(record.reason, "lacks the CPU features avx512f");
+    }
+}
+
+#[test]
+fn host_with_excluded_registers_or_another_user_is_not_selected() {
+    let hosts = [("avx avx2 avx512f", 9), ("avx avx2", 9), ("avx avx2 sha_ni", 9)];
+    let mut fleet = create_fleet_with_hosts(&hosts);
+    let excluded_cpu_features = ["apx", "avx512f"].into_iter().collect();
+    let requirements = Some(HostRequirements { excluded_cpu_features, ..Default::default() });
+    send_heartbeat(&mut fleet, InstanceHeartbeat { requirements, ..Default::default() });
+    for (host, is_root_user) in [("h0", false), ("h1", false), ("h2", true), ("h3", false)] {
+        fleet.host_loads.entry(host.into()).or_default().is_root_user = Some(is_root_user);
+    }
+    fleet.send_heartbeats();
+    for (host, cause) in [("h1", "has the registers of avx512f,"), ("h2", "runs services as root")]
+    {
+        let record = fleet.run_move(MoveRequest { to: Some(host.into()), ..build_move("s0") });
+        assert_contains(record.reason, &format!("host {host} {cause}"));
+    }
+    assert_eq!(fleet.run_move(build_move("s0")).target.unwrap().host, "h3");
+}
+
+#[test]
 fn move_to_an_unfit_host_is_refused_at_once_by_name() {
     let mut fleet = create_fleet_with_hosts(&[("avx", 9), ("avx avx2", 1)]);
     for (host, cause) in [
@@ -162,7 +199,7 @@ fn move_without_a_fit_host_names_the_missing_features() {
     let mut fleet = create_fleet_with_hosts(&[("avx", 9)]);
     let move_id = fleet.request_move(build_move("s0"));
     fleet.tick_for(2_000);
-    assert_contains(fleet.get_move(move_id).waiting_for, "host h1 lacks avx2");
+    assert_contains(fleet.get_move(move_id).waiting_for, "host h1 lacks the CPU features avx2");
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub(crate) static COPIED_BYTES: AtomicU64 = AtomicU64::new(0);
 pub fn set_host_requirements(requirements: HostRequirements) {
     REQUIREMENTS.send_if_modified(|current| {
         let is_close = current.is_some_and(|it| {
-            it.cpu_features == requirements.cpu_features
+            HostRequirements { memory_bytes: it.memory_bytes, ..requirements } == it
                 && it.memory_bytes.abs_diff(requirements.memory_bytes) <= it.memory_bytes / 32
         });
         *current = current.filter(|_| is_close).or(Some(requirements));

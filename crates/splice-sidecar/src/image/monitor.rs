@@ -54,9 +54,13 @@ impl RefusalMonitor {
 }
 
 fn report_requirements(program: &Program) {
-    let HostRequirements { cpu_features, memory_bytes } = program.get_requirements();
-    let cpu_features = cpu_features.iter().collect();
-    splice_sdk::set_host_requirements(splice_api::HostRequirements { cpu_features, memory_bytes });
+    let HostRequirements { cpu_features, excluded_cpu_features, memory_bytes } =
+        program.get_requirements();
+    splice_sdk::set_host_requirements(splice_api::HostRequirements {
+        cpu_features: cpu_features.iter().collect(),
+        excluded_cpu_features: excluded_cpu_features.iter().collect(),
+        memory_bytes,
+    });
 }
 
 fn describe_causes(program: &Program, peers: Vec<Peer>) -> Option<String> {

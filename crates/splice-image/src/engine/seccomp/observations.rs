@@ -14,7 +14,6 @@ use super::rules::{self, get_operation_index};
 use crate::engine::descriptors::options::{OCCASIONAL_OPTIONS, OptionName};
 use crate::engine::descriptors::support::get_socket_protocol;
 
-use crate::engine::host::CPU_FEATURES;
 use crate::engine::process::ThreadMemory;
 use crate::{Cause, Refusal};
 
@@ -33,8 +32,6 @@ pub struct UsedFeatures {
     pub has_signal_owners: bool,
     /// Whether it has used `O_DIRECT`, with which a device writes to its memory.
     pub has_direct_io: bool,
-    /// The CPU features of every host on which it has executed a program or mapped a library.
-    pub cpu_features: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -60,12 +57,6 @@ impl Observations {
             || call == Some(Sysno::prctl) && data.args[0] as i32 == libc::PR_SET_SECCOMP;
         let description = match call {
             _ if data.arch != AUDIT_ARCH_X86_64 => "a 32-bit system call".into(),
-            Some(Sysno::execve | Sysno::execveat | Sysno::mmap) => {
-                if !CPU_FEATURES.is_subset(&self.features.cpu_features) {
-                    self.features.cpu_features.extend(CPU_FEATURES.iter().cloned());
-                }
-                return;
-            }
             Some(Sysno::setsockopt) => {
                 return self.record_option(tid, data.args[0], (second, third));
             }

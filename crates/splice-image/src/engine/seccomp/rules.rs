@@ -53,13 +53,13 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     // Writing through a descriptor, whose `open` was reported.
     ftruncate, fallocate,
     // Memory. The scan refuses unknown mapping flags.
-    munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
+    mmap, munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
     pkey_alloc, pkey_free, pkey_mprotect, membarrier, get_mempolicy, set_mempolicy, move_pages, process_vm_readv,
     process_vm_writev,
     // System V IPC. `semop` is reported, because its flags are in memory.
     shmget, shmat, shmdt, shmctl, semget, semctl, msgget, msgsnd, msgrcv, msgctl,
-    // Processes and threads. `execve` is reported, because the new program probes the CPU.
-    fork, vfork, exit, exit_group, wait4, waitid, getpid, gettid, getppid,
+    // Processes and threads.
+    fork, vfork, execve, execveat, exit, exit_group, wait4, waitid, getpid, gettid, getppid,
     getpgid, getpgrp, setpgid, getsid, setsid, set_tid_address, set_robust_list, get_robust_list,
     rseq, futex, futex_waitv, futex_wake, futex_wait, futex_requeue, getcwd, chdir, fchdir, chroot,
     umask, personality, getrlimit, setrlimit, prlimit64, getrusage, times, kcmp,
@@ -105,7 +105,6 @@ pub fn list_call_rules() -> Vec<CallRules> {
         build_fcntl_rules(),
         build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Report)]),
         build_socket_rules(),
-        build_mmap_rules(),
         build_madvise_rules(),
         build_clone_rules(),
         build_prctl_rules(),
@@ -187,16 +186,6 @@ fn build_setsockopt_rules() -> CallRules {
         })
     });
     CallRules { call: setsockopt, cases: cases.collect(), default: Action::Report }
-}
-
-/// Reports the mapping of a library, which may probe the CPU.
-fn build_mmap_rules() -> CallRules {
-    let executable = libc::PROT_EXEC as u32;
-    let conditions = vec![
-        Condition { argument_index: 2, mask: executable, value: executable },
-        Condition { argument_index: 3, mask: libc::MAP_ANONYMOUS as u32, value: 0 },
-    ];
-    CallRules { call: mmap, cases: vec![(conditions, Action::Report)], default: Action::Allow }
 }
 
 fn build_madvise_rules() -> CallRules {

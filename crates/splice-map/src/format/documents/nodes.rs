@@ -175,6 +175,8 @@ define_layouts! {
         expects_power_off: bool,
         #[serde(with = "As::<crate::Since5>")]
         cpu_features: Option<CpuFeatures>,
+        #[serde(with = "As::<crate::Since5>")]
+        is_root_user: Option<bool>,
     }
 
     struct GatewayHeartbeat {
@@ -247,5 +249,6 @@ define_layouts! {
     struct HostRequirements {
         cpu_features: CpuFeatures,
         memory_bytes: u64,
+        excluded_cpu_features: CpuFeatures,
     }
 }
