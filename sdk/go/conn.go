@@ -22,12 +22,11 @@ const (
 	unconfirmedLimitBytes = 256 << 10
 	// No confirmation arrives in a rollout's pause, so the work that the pause waits for gets more.
 	pauseLimitBytes = 2 << 20
+	// None arrives during a hook either, which may wait for a Write. Each piece then waits this long.
+	hookWriteInterval = 10 * time.Millisecond
 )
 
 // Conn is a connection of a [ConnServer]. It implements [net.Conn].
-//
-// The methods take the service lock. A hook or a function in [Context.Call] holds that lock, so it
-// must call them inside [Context.Await].
 //
 // Once another program has the service, or it has stopped, the methods block forever, so that no
 // handler cleans up after a client that is still connected.
@@ -167,11 +166,17 @@ func (c *Conn[_]) waitForSpace() error {
 		if deadline.IsZero() {
 			timeout = time.Hour
 		}
+		wasHookBlocking := c.table.isHookBlockingEvents
+		if wasHookBlocking {
+			timeout = hookWriteInterval
+		}
 		i.waitWithTimeout(timeout, func() bool {
 			return c.record.IsClosed || c.unconfirmedBytes != unconfirmedBytes || c.writeDeadline != deadline ||
-				!wasPausing && i.move != nil && i.move.suspendsQueues
+				!wasPausing && i.move != nil && i.move.suspendsQueues || !wasHookBlocking && c.table.isHookBlockingEvents
 		})
-		i.releaseHold(h)
+		if i.releaseHold(h); wasHookBlocking && c.table.isHookBlockingEvents && !c.record.IsClosed {
+			return nil
+		}
 	}
 }
 

@@ -33,10 +33,11 @@ type ConnServer[ConnState any] struct {
 	AllowsRollouts bool
 	// State is nil, or a pointer to the state that connections share.
 	State any
-	// HandleActivate, if set, runs under the service lock once this program holds the service and
-	// its handlers have restarted. Start work with external effects there.
+	// HandleActivate, if set, runs once this program holds the service and its handlers have restarted.
+	// Start work with external effects there. The hooks and the functions of [Context.Call] run one at
+	// a time, and may call the methods of a [Conn].
 	HandleActivate func(*Context, InstanceInfo) error
-	// HandleFreeze, if set, runs under the service lock before a rollout's snapshot, once every handler
+	// HandleFreeze, if set, runs before a rollout's snapshot, once every handler
 	// is blocked in Read. HandleAbort follows it if that rollout is aborted.
 	HandleFreeze, HandleAbort func() error
 	// Deprecated: LocalVariables has no effect.
@@ -60,6 +61,7 @@ func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) 
 		return Service{}, err
 	}
 	t := &connTable[ConnState]{server: s, context: context, conns: map[StreamID]*Conn[ConnState]{}}
+	t.stateLock.context = context
 	context.instance.adapter = &adapter{s.AllowsRollouts, t.handleOutputStop}
 	return Service{
 		Settings:       Settings{BacklogLimitBytes: backlogLimitBytes},
@@ -115,9 +117,12 @@ type adapter struct {
 
 // connTable holds the connections whose handler has not returned. The service lock guards it.
 type connTable[ConnState any] struct {
-	server  ConnServer[ConnState]
-	context *Context
-	conns   map[StreamID]*Conn[ConnState]
+	server    ConnServer[ConnState]
+	context   *Context
+	conns     map[StreamID]*Conn[ConnState]
+	stateLock stateLock
+	// isHookBlockingEvents means that no confirmation of output arrives until a hook has returned.
+	isHookBlockingEvents bool
 	// busyCount is the number of conns with isBusy.
 	busyCount       int
 	hasCalledFreeze bool
@@ -136,11 +141,20 @@ func (t *connTable[ConnState]) addConn(record connRecord) *Conn[ConnState] {
 
 func (t *connTable[_]) handleActivate(info InstanceInfo) (err error) {
 	if t.server.HandleActivate != nil {
-		err = t.server.HandleActivate(t.context, info)
+		context := &Context{instance: t.context.instance, stateLock: &t.stateLock}
+		err = t.runBlockingHook(func() error { return t.server.HandleActivate(context, info) })
 	}
 	t.context.instance.isActivating = false
 	t.resumeReaders()
 	return err
+}
+
+// runBlockingHook runs a hook during which no client event arrives.
+func (t *connTable[_]) runBlockingHook(hook func() error) error {
+	t.isHookBlockingEvents = true
+	defer func() { t.isHookBlockingEvents = false }()
+	t.context.instance.changed.Broadcast()
+	return t.stateLock.runHook(hook)
 }
 
 // resumeReaders delivers the requests that a rollout has withheld.

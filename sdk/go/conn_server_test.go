@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -194,5 +195,61 @@ func TestReadReturnsAfterAnOversizedRequest(t *testing.T) {
 	tester.SendData(tester.OpenStream(nil), make([]byte, 1<<20+1))
 	if actual := fmt.Sprint(tester.OpenStream(nil).TakeMessages()); actual != "[1]" {
 		t.Fatal(actual)
+	}
+}
+
+func TestHooksAndCallsUseTheMethodsOfConns(t *testing.T) {
+	const largeLength = 3 << 20
+	var isLarge atomic.Bool
+	tester := splicetest.StartWithoutComparison(t, func(context *splice.Context) (splice.Service, error) {
+		var mutex sync.Mutex
+		var conns []*splice.Conn[int]
+		var hookContext *splice.Context
+		broadcast := func(text string) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, conn := range conns {
+				conn.SetWriteDeadline(time.Time{})
+				fmt.Fprint(conn, text)
+			}
+			return nil
+		}
+		return splice.ConnServer[int]{
+			AllowsRollouts: true,
+			Split:          bufio.ScanLines,
+			Handle: func(conn *splice.Conn[int]) {
+				mutex.Lock()
+				conns = append(conns, conn)
+				mutex.Unlock()
+				for lines := bufio.NewScanner(conn); lines.Scan(); {
+					hookContext.Call(func() error {
+						hookContext.Await(func() { broadcast("await,") })
+						hookContext.GetInstanceInfo()
+						return broadcast("call,")
+					})
+				}
+			},
+			HandleActivate: func(context *splice.Context, _ splice.InstanceInfo) error {
+				hookContext = context
+				if isLarge.CompareAndSwap(true, false) {
+					broadcast(strings.Repeat("#", largeLength))
+				}
+				// As with a hub, another goroutine writes.
+				result := make(chan error)
+				go func() { result <- broadcast("activate,") }()
+				return <-result
+			},
+			HandleFreeze: func() error { return broadcast("freeze,") },
+		}.CreateService(context)
+	})
+	client := tester.OpenStream(nil)
+	isLarge.Store(true)
+	tester.SendData(client, []byte("\n"))
+	output := strings.Join(client.TakeMessages(), "")
+	if count := strings.Count(output, "#"); count != largeLength {
+		t.Fatalf("the client got %d bytes of the large write, expected %d", count, largeLength)
+	}
+	if output = strings.ReplaceAll(output, "#", ""); !strings.Contains(output, "await,call,freeze,activate,") {
+		t.Fatal(output)
 	}
 }

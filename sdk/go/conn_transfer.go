@@ -46,7 +46,7 @@ func (t *connTable[_]) handleFreeze() error {
 		return errMoveAborted
 	}
 	t.hasCalledFreeze = true
-	return callIfSet(t.server.HandleFreeze)
+	return t.runBlockingHook(t.server.HandleFreeze)
 }
 
 func (t *connTable[_]) handleAbort() error {
@@ -55,7 +55,7 @@ func (t *connTable[_]) handleAbort() error {
 		return nil
 	}
 	t.hasCalledFreeze = false
-	return callIfSet(t.server.HandleAbort)
+	return t.runBlockingHook(t.server.HandleAbort)
 }
 
 // listStates returns a pointer to the shared state, and one to that of each connection.

@@ -29,11 +29,27 @@ var callerPool = sync.Pool{New: func() any { return &task{hold: hold{cause: "a f
 // error means an invalid argument or [ErrNotActive], and nothing is sent then.
 type Context struct {
 	instance *instance
+	// stateLock is set in the Context of a ConnServer's program, and replaces the service lock there.
+	stateLock *stateLock
+}
+
+// enterService ensures that the caller has the service lock until it calls leave.
+func (c *Context) enterService() (leave func()) {
+	if c.stateLock == nil {
+		c.instance.checkLocked()
+		return func() {}
+	}
+	c.instance.lockService(&task{})
+	return c.instance.unlockService
 }
 
 // Await releases the service lock while work runs, so that other clients are served meanwhile. work
 // must use neither the Context nor the service's state. A snapshot still waits for the caller.
 func (c *Context) Await(work func()) {
+	if c.stateLock != nil {
+		c.stateLock.runUnlocked(work)
+		return
+	}
 	defer c.instance.lockService(c.instance.prepareToBlock())
 	c.instance.unlockService()
 	work()
@@ -42,6 +58,9 @@ func (c *Context) Await(work func()) {
 // Call runs function under the service lock, once the service is active. The caller must not hold
 // that lock. Call returns [ErrNotActive], without running function, if the service has stopped.
 func (c *Context) Call(function func() error) error {
+	if c.stateLock != nil {
+		return c.stateLock.runCall(function)
+	}
 	i := c.instance
 	caller := callerPool.Get().(*task)
 	defer callerPool.Put(caller)
@@ -58,7 +77,7 @@ func (c *Context) Call(function func() error) error {
 // A hold that lasts over 5 s refuses moves.
 func (c *Context) Hold() (release func()) {
 	i := c.instance
-	i.checkLocked()
+	defer c.enterService()()
 	h := &hold{cause: "a hold"}
 	i.acquireHold(h)
 	var once sync.Once
@@ -103,13 +122,13 @@ func (c *Context) SendPong(stream StreamID, payload []byte) error {
 
 // GetInstanceInfo describes the current holder. A move of a [ConnServer]'s process changes it.
 func (c *Context) GetInstanceInfo() InstanceInfo {
-	c.instance.checkLocked()
+	defer c.enterService()()
 	return c.instance.info
 }
 
 // IsMoveForced returns whether the current move interrupts the work that blocks it.
 func (c *Context) IsMoveForced() bool {
-	c.instance.checkLocked()
+	defer c.enterService()()
 	return c.instance.move != nil && c.instance.move.isForced
 }
 
@@ -208,7 +227,7 @@ func (c *Context) CancelTimer(key uint64) error {
 
 // MarkDirty records that the part key was changed, added or removed.
 func (c *Context) MarkDirty(key uint64) {
-	c.instance.checkLocked()
+	defer c.enterService()()
 	if c.instance.move != nil {
 		c.instance.move.markDirty(key)
 	}
@@ -236,7 +255,7 @@ func (c *Context) sendErrorCode(command frame.Type, id, code uint64) error {
 }
 
 func (c *Context) sendCommand(command frame.Type, id uint64, pieces ...[]byte) error {
-	c.instance.checkLocked()
+	defer c.enterService()()
 	if c.instance.phase != active {
 		return ErrNotActive
 	}

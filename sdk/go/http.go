@@ -59,7 +59,7 @@ func (c *Context) StartResponse(stream StreamID, status int, headers ...Header) 
 // and the result is [ErrRequestEnded].
 func (c *Context) WaitRestartable(stream StreamID, wait func(context.Context)) error {
 	i := c.instance
-	i.checkLocked()
+	defer c.enterService()()
 	request := i.clients.requests[stream]
 	if request == nil || request.handlerTask != i.currentTask {
 		return fmt.Errorf("the caller is not the request handler of stream %d", stream)

@@ -51,7 +51,7 @@ func ServeSocket(socket net.Conn, createService func(*Context) (Service, error))
 	}
 	defer i.output.flushAndClose()
 	i.changed.L = &i.mutex
-	i.context = &Context{i}
+	i.context = &Context{instance: i}
 	if i.service, err = createService(i.context); err != nil {
 		return err
 	}
