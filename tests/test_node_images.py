@@ -215,6 +215,27 @@ def test_policy_deploys_no_replaced_program_on_a_host_without_namespaces(
             assert count_messages(client) == [3, 1]
 
 
+def test_evacuation_deploys_no_replaced_program_without_namespaces(tmp_path: Path) -> None:
+    source = f"import {json.dumps(str(SDK_DIRECTORY / 'typescript/test/undeclared-service.js'))};"
+    (program := tmp_path / "program.mjs").write_text(source)
+    command = wrap_in_sidecar(["node", str(program), '{"allowsRollouts": true}'])
+    options = "--control-nodes=1", "--gateways=1", "--hosts=2"
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        command = ["env", "SPLICE_NAMESPACES=off", *command]
+        port = cluster.create_service("chat", "ws", command=command)["ws"]
+        host = cluster.get_holder("chat")["host"]
+        with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as client:
+            assert count_messages(client) == [1, 1]
+            program.write_text(source + "// Another program.")
+            result = cluster.run_command("host", "evacuate", host, check=False)
+            assert result.returncode != 0
+            assert "is not the running one" in result.stdout + result.stderr
+            assert count_messages(client) == [2, 2]
+            program.write_text(source)
+            cluster.run_command("host", "evacuate", host)
+            assert count_messages(client) == [3, 1]
+
+
 def test_refused_image_falls_back_to_declared_state_only_if_forced(
     cluster: Cluster, tmp_path: Path
 ) -> None:

@@ -137,7 +137,7 @@ pub enum InstanceReport {
     ReplicaAddressBound { epoch: Epoch },
     /// After `InstanceView::next_address` of `epoch`, it uses only the address that control lists for it.
     ReplicaAddressSettled { epoch: Epoch },
-    /// Like `MovesAsImage`, but a declared transfer can deploy another program.
+    /// A declared transfer can deploy another program. `MovesAsImage` follows if it has an image.
     RunsAdapter { adapter: crate::AdapterProgram },
 }
 

@@ -39,6 +39,7 @@ enum Withdrawal {
     Readdress,
     Skip { reason: &'static str },
     RefuseFailedProgram,
+    RefuseOtherProgram,
 }
 
 impl RouteMap {
@@ -226,6 +227,8 @@ impl RouteMap {
             Some(Withdrawal::Readdress)
         } else if is_failed {
             Some(Withdrawal::RefuseFailedProgram)
+        } else if service.is_unrequested_deployment(record, build) {
+            Some(Withdrawal::RefuseOtherProgram)
         } else {
             // The scheduler chooses the canary, and it admitted this move as one of a tried build.
             let is_unexpected = self.cluster.is_version_3()
@@ -254,6 +257,13 @@ fn withdraw_target(
                 .convert_to_readdress(format!("the program on host {host} is not the running one"));
         }
         Withdrawal::Skip { reason } => service.skip_move(move_id, reason, cluster)?,
+        Withdrawal::RefuseOtherProgram => {
+            let reason = format!(
+                "the service cannot move as a process image, and the program on host {host} is not \
+                 the running one: restore its files, deploy it with `rollout start`, or use force"
+            );
+            service.finish_move(move_id, MoveOutcome::Refused, Some(reason), cluster)?;
+        }
         Withdrawal::RefuseFailedProgram => {
             let alternative = if cluster.is_version_4() { "" } else { " or force" };
             let reason = format!(

@@ -5,7 +5,9 @@
 
 use splice_api::AdapterProgram;
 
-use super::{InstanceRecord, MoveGoal, ServiceRecord};
+use super::{
+    Build, InstanceRecord, MoveGoal, MoveRecord, ServiceRecord, revisions::UNKNOWN_PROGRAM,
+};
 
 const DEPLOYMENT_REFUSAL: &str = "an unmodified server cannot hand its clients to another program; \
     force the rollout, which resets them, or create a second service and swap the listen URLs, \
@@ -49,6 +51,18 @@ impl ServiceRecord {
         self.get_adapter().filter(|_| is_same_build && self.can_restore_image(instance))
     }
 
+    /// Returns whether the move of `record` must be refused, because it would deploy `build` to an
+    /// adapter service that it should only relocate. Without an image, its target starts the program
+    /// on its host's disk. That still loses less than a takeover, or than the holder's exit.
+    pub fn is_unrequested_deployment(&self, record: &MoveRecord, build: Build) -> bool {
+        self.get_adapter().is_some()
+            && record.goal == MoveGoal::KeepRunning
+            && ![build.program_digest, UNKNOWN_PROGRAM]
+                .contains(&self.revisions.running.program_digest)
+            && !record.request.force
+            && record.departure.is_none()
+    }
+
     pub fn is_unmodified_server(&self) -> bool {
         self.moves_as_image() && self.get_adapter().is_none()
     }
@@ -76,7 +90,7 @@ impl ServiceRecord {
 impl InstanceRecord {
     pub(super) fn record_adapter(&mut self, adapter: AdapterProgram) {
         if adapter.hello.len() <= MAX_HELLO_BYTES {
-            (self.moves_as_image, self.adapter) = (true, Some(adapter));
+            self.adapter = Some(adapter);
         }
     }
 }

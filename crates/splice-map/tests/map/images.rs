@@ -45,7 +45,23 @@ fn create_adapter_fleet(allows_rollouts: bool) -> Fleet {
     let mut fleet = Fleet::with_programs(1, None);
     let adapter = AdapterProgram { allows_rollouts, hello: "{}".into() };
     fleet.report(fleet.get_holder("s0").instance_id, InstanceReport::RunsAdapter { adapter });
+    fleet.report(fleet.get_holder("s0").instance_id, InstanceReport::MovesAsImage);
     fleet
+}
+
+#[test]
+fn only_a_forced_evacuation_deploys_a_replaced_program_to_an_adapter_without_an_image() {
+    for (digest, force, is_moved) in [(1, false, true), (2, false, false), (2, true, true)] {
+        let mut fleet = Fleet::with_programs(1, None);
+        let Instance { instance_id, host, .. } = fleet.get_holder("s0");
+        let adapter = AdapterProgram { allows_rollouts: true, hello: "{}".into() };
+        fleet.report(instance_id, InstanceReport::RunsAdapter { adapter });
+        fleet.program_digest = Some(digest);
+        let request = EvacuateRequest { force, ..Default::default() };
+        fleet.start_operation(Command::Evacuate { host, request });
+        fleet.run_until_idle();
+        assert_eq!(fleet.get_holder("s0").instance_id != instance_id, is_moved);
+    }
 }
 
 /// Waits for the target of the queued move, and returns it with whether it restores an image.

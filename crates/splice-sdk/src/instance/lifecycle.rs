@@ -52,14 +52,13 @@ impl<S: Service, K: Socket> Instance<S, K> {
             &mut self.lifecycle.can_report_deadline,
             view.accepts_termination_deadline,
         );
-        if view.accepts_termination_deadline
-            && !was_supported
-            && self.context.options.moves_as_image
-        {
-            driver.queue_report(match self.context.options.adapter.clone() {
-                Some(adapter) => InstanceReport::RunsAdapter { adapter },
-                None => InstanceReport::MovesAsImage,
-            });
+        if view.accepts_termination_deadline && !was_supported {
+            if let Some(adapter) = self.context.options.adapter.clone() {
+                driver.queue_report(InstanceReport::RunsAdapter { adapter });
+            }
+            if self.context.options.moves_as_image {
+                driver.queue_report(InstanceReport::MovesAsImage);
+            }
         }
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);

@@ -108,10 +108,10 @@ impl Bridge {
             }
         };
         let mut options = build_options(&hello);
-        if hello.is_adapter() && isolation.is_some() {
+        if hello.is_adapter() {
             let allows_rollouts = hello.allows_rollouts();
             let adapter = AdapterProgram { allows_rollouts, hello: serde_json::to_string(&hello)? };
-            (options.moves_as_image, options.adapter) = (true, Some(adapter));
+            (options.moves_as_image, options.adapter) = (isolation.is_some(), Some(adapter));
         }
         let answer = hello.encode_answer(options.freeze_timeout)?;
         channel.push_event(Event::Version, hello.version as u64, &answer);
