@@ -76,6 +76,5 @@ made it slower: 0.4.0 had 71 and 179 at a load of 40 to 54.
 
 ## What an image does not carry
 
-- A DNS answer that takes over 1 s is lost as a datagram, so the resolver's retry delays that handler.
 - An orchestrator's holder has opened its Redis connection before it joined, so SIGTERM resets it, and a subscription misses about 15 messages at
   100 a second. With `allowsRollouts` that move is a declared transfer, and misses none.

@@ -1,14 +1,19 @@
 """The addresses that a server behind `splice sidecar --forward` sees of remote clients."""
 
+import contextlib
 import ipaddress
+import select
 import socket
+import ssl
 import struct
 import subprocess
 from collections.abc import Iterator
 
 import pytest
 
+from cluster import wait_until
 from forwarded_server import (
+    NO_NAMESPACES,
     TIMEOUT_S,
     EvaluatingClient,
     build_evaluating_command,
@@ -101,3 +106,52 @@ def test_host_network_resets_a_client_rather_than_use_loopback(lab: Lab) -> None
     address = create_tcp_service(lab, "fallback-six", command)
     with pytest.raises(ConnectionError):
         read_addresses(lab, address)
+
+
+def create_client_hello() -> bytes:
+    output = ssl.MemoryBIO()
+    session = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output, server_hostname="a")
+    with contextlib.suppress(ssl.SSLWantReadError):
+        session.do_handshake()
+    return output.read()
+
+
+@pytest.mark.parametrize("is_trusted", [False, True])
+def test_host_network_takes_encrypted_requests_only_from_a_trusted_proxy(
+    lab: Lab, is_trusted: bool
+) -> None:
+    source = """
+        net.createServer((it) => it.pipe(it.on("error", () => {}))).listen(process.env.PORT, () => {
+          const udp = dgram.createSocket("udp4").bind(process.env.PORT);
+          udp.on("message", (data, peer) => udp.send(data, peer.port, peer.address));
+        });"""
+    options = ["--forward=127.0.0.1:0", *["--trusted-proxy=0.0.0.0/0"] * is_trusted]
+    command = ["env", NO_NAMESPACES, *wrap_in_sidecar(["node", "--eval", source], *options)]
+    name, ip = f"encrypted-{int(is_trusted)}", lab.gateways[0].public_ip
+    ports = lab.create_service(name, "tcp", "udp", command=command)
+
+    def is_echoed(data: bytes) -> bool:
+        with socket.create_connection((ip, ports["tcp"]), TIMEOUT_S) as client:
+            client.sendall(data)
+            with contextlib.suppress(ConnectionResetError):
+                return client.makefile("rb").read(len(data)) == data
+        return False
+
+    with lab.enter_namespace("clients-1"), socket.socket(type=socket.SOCK_DGRAM) as player:
+        assert is_echoed(b"\0another protocol")
+        assert is_echoed(create_client_hello()) == is_trusted
+
+        def receive_echo(datagram: bytes) -> bytes | None:
+            player.sendto(datagram, (ip, ports["udp"]))
+            return player.recv(2000) if select.select([player], [], [], 1)[0] else None
+
+        wait_until(lambda: receive_echo(b"first"), "the server's UDP socket")
+        initial, echoes = b"\xc0\0\0\0\1".ljust(1200, b"\0"), list[bytes | None]()
+        player.sendto(initial, (ip, ports["udp"]))
+
+        def has_last_echo() -> bool:
+            echoes.append(receive_echo(b"last"))
+            return b"last" in echoes
+
+        wait_until(has_last_echo, "the echo of the last datagram")
+        assert (initial in echoes) == is_trusted

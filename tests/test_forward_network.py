@@ -180,3 +180,24 @@ def test_killed_sidecar_leaves_no_process(cluster: Cluster) -> None:
     os.kill(sidecar_pid, signal.SIGKILL)
     wait_until(lambda: not any(map(is_process_running, pids)), "the descendants to exit")
     cluster.run_command("service", "delete", "killed")
+
+
+def test_dns_query_is_answered_after_moves(cluster: Cluster) -> None:
+    query = b"id" + struct.pack("!5H", 0x100, 1, 0, 0, 0) + b"\4test\0\0\1\0\1"
+    answer = b"id\x81\x83" + query[4:]
+    address = create_tcp_service(cluster, "resolving", build_evaluating_command())
+    with socket.socket(type=socket.SOCK_DGRAM) as resolver, EvaluatingClient(address) as client:
+        resolver.settimeout(TIMEOUT_S)
+        resolver.bind(("127.0.0.1", 0))
+        client.execute("udp = socket.socket(type=socket.SOCK_DGRAM)")
+        client.execute(f"udp.connect({resolver.getsockname()}); udp.send({query!r})")
+        assert resolver.recv(512) == query
+        for _ in range(2):
+            cluster.run_command("move", "resolving")
+            repeated_query, sender = resolver.recvfrom(512)
+            assert repeated_query == query
+        resolver.sendto(answer, sender)
+        assert client.evaluate("udp.recv(512)") == answer
+        # The open socket is no UDP session, which would refuse the move.
+        cluster.run_command("move", "resolving")
+    cluster.run_command("service", "delete", "resolving")

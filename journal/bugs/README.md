@@ -82,6 +82,7 @@
 - [A mere cordon cost the clients of a gateway without control](cordon-ends-redirect.md)
 - [One flipped bit made a control node forget its last acknowledged write](corrupt-log-rollback.md)
 - [Any later crash reverted a survivor of a halted deployment](crash-reverts-survivor.md)
+- [The clients of a crashed forwarded server got a clean end](crashed-server-ends-cleanly.md)
 - [The dashboard omitted the stalls of aborted moves](dashboard-aborted-stalls.md)
 - [The dashboard forgot a dead gateway's connections at an election](dashboard-forgets-resets.md)
 - [The dashboard counted a paused gateway's connections as lost](dashboard-presumed-resets.md)
@@ -101,7 +102,9 @@
 - [An image lost an empty datagram after an aborted freeze](empty-datagram-after-aborted-freeze.md)
 - [A new, empty control cluster reset every client before the restore could run](empty-control-cluster.md)
 - [After a restore, a host with an empty disk ended the wait for revocations](empty-host-admits-revoked-key.md)
+- [A server without namespaces got a client's own `X-Forwarded-For` inside TLS](encrypted-claim-without-namespaces.md)
 - [An evacuation counted lost services as moved](evacuation-counts-lost-service.md)
+- [An evacuation deployed an overwritten program to an adapter service without an image](evacuation-deploys-adapter-program.md)
 - [A forced evacuation deployed the pending revision](evacuation-deploys-pending.md)
 - [An evacuation dropped the replica of a terminating holder whose target hung](evacuation-drops-last-replica.md)
 - [A replica that was promoted during an evacuation stayed on the evacuated host](evacuation-left-promoted-replica.md)
@@ -113,6 +116,9 @@
 - [A holder was failed over 2 s after its outage had ended](failover-after-outage-has-ended.md)
 - [A failover during a finish skipped the close handlers and `handle_stop`](failover-in-finish-skipped-handlers.md)
 - [A failover reset HTTP requests that were a few seconds old](failover-reset-young-upload.md)
+- [A Go `Conn`'s methods deadlocked inside hooks and `Context.Call`](go-conn-deadlocks-in-hooks.md)
+- [A killed helper process left a service that reset all new clients](killed-helper-leaves-half-dead-service.md)
+- [A move lost a DNS answer that was in flight](move-loses-dns-answer.md)
 - [Two reasons were unreadable](unreadable-reasons.md)
 - [An unused key from a machine with a fast clock escaped a revocation of its name](fast-clock-key.md)
 - [Agents deleted services' files while a new control cluster waited for its restore](files-deleted-before-restore.md)

@@ -56,6 +56,12 @@ impl Program {
         self.0.list_refusals()
     }
 
+    /// If a process is killed or exits with an error, its connections at `port` are reset, unless
+    /// another process has them too. Call it once the root process has started.
+    pub fn set_client_port(&self, port: Option<u16>) {
+        self.0.set_client_port(port);
+    }
+
     /// Returns what a target must provide. It blocks for some microseconds per process.
     pub fn get_requirements(&self) -> HostRequirements {
         self.0.get_requirements()

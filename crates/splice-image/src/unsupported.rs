@@ -33,6 +33,10 @@ impl ProgramState {
         Err(io::Error::new(io::ErrorKind::Unsupported, build_refusal().to_string()))
     }
 
+    pub(crate) fn set_client_port(&self, _: Option<u16>) {
+        match *self {}
+    }
+
     pub(crate) fn list_refusals(&self) -> Vec<Refusal> {
         match *self {}
     }

@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
     net::{
         RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
@@ -39,6 +40,12 @@ impl Channel {
     /// Returns the helper's end.
     pub fn from_stdin() -> io::Result<Self> {
         Ok(Self(io::stdin().as_fd().try_clone_to_owned()?.into()))
+    }
+
+    /// Returns whether the peer has closed its end, or this end is shut down.
+    pub fn is_closed(&self) -> bool {
+        let requests = &mut [PollFd::new(&self.0, PollFlags::empty())];
+        retry_on_intr(|| poll(requests, Some(&Timespec::default()))) == Ok(1)
     }
 
     pub fn send(&self, message: &impl Serialize, descriptors: &[BorrowedFd<'_>]) -> Result<()> {

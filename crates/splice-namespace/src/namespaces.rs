@@ -4,13 +4,12 @@ use std::{
     collections::HashMap,
     fs::File,
     io,
-    net::Shutdown,
     os::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::process::ExitStatusExt,
     },
     path::{Path, PathBuf},
-    process::{Child, ExitStatus},
+    process::ExitStatus,
     sync::Arc,
     time::Duration,
 };
@@ -28,7 +27,8 @@ use crate::{
     SpawnOptions,
     channel::{Channel, MAX_DESCRIPTOR_COUNT, expect_descriptors},
     init::Offer,
-    spawner::{self, Request, SocketKind},
+    spawner::{Request, SocketKind},
+    spawner_client::SpawnerClient,
 };
 
 /// Limits the wait for a process that SIGKILL cannot end yet, such as one in a hung disk read.
@@ -39,9 +39,7 @@ const DESCRIPTOR_LIMIT_DIVISOR: u64 = 512;
 /// Dropping it kills every process in the namespaces.
 pub struct Namespaces {
     offer: Offer,
-    init: Channel,
     init_pidfd: OwnedFd,
-    spawner: Mutex<Child>,
     sockets: SocketFactory,
 }
 
@@ -49,12 +47,8 @@ pub struct Namespaces {
 #[derive(Clone)]
 pub struct SocketFactory {
     spawner: Arc<Mutex<SpawnerClient>>,
+    unused_sockets: Arc<Mutex<HashMap<SocketKind, Vec<OwnedFd>>>>,
     has_ipv6: bool,
-}
-
-struct SpawnerClient {
-    channel: Channel,
-    unused_sockets: HashMap<SocketKind, Vec<OwnedFd>>,
 }
 
 /// A process of [`Namespaces::spawn_process`]. Its parent is the spawner, so a `wait` in the caller
@@ -74,15 +68,13 @@ impl Namespaces {
         init.0.set_read_timeout(Some(EXIT_TIMEOUT))?;
         let (offer, descriptors) = init.receive_reply()?;
         let [init_pidfd, user, pid, mount] = expect_descriptors(descriptors)?;
-        let (channel, spawner) = Channel::spawn_helper(spawner::COMMAND)?;
-        let reply = channel
-            .send(&(), &[init.0.as_fd(), user.as_fd(), pid.as_fd(), mount.as_fd()])
-            .and_then(|()| channel.receive_reply());
-        let client = SpawnerClient { channel, unused_sockets: HashMap::new() };
-        let sockets = SocketFactory { spawner: Arc::new(client.into()), has_ipv6: false };
-        let mut namespaces = Self { offer, init, init_pidfd, spawner: spawner.into(), sockets };
-        namespaces.sockets.has_ipv6 = reply?.0;
-        Ok(namespaces)
+        let descriptors = vec![init.0.try_clone()?.into(), user, pid, mount];
+        let (client, has_ipv6) = SpawnerClient::start(descriptors).inspect_err(|_| {
+            let _ = init.0.shutdown(std::net::Shutdown::Both);
+            reap_init(&init_pidfd);
+        })?;
+        let (spawner, unused_sockets) = (Arc::new(client.into()), Arc::default());
+        Ok(Self { offer, init_pidfd, sockets: SocketFactory { spawner, unused_sockets, has_ipv6 } })
     }
 
     /// Returns the pid of init outside the namespaces.
@@ -117,31 +109,31 @@ impl Namespaces {
         options: SpawnOptions,
         hook_descriptor: Option<BorrowedFd<'_>>,
     ) -> Result<NamespaceProcess> {
-        let client = self.sockets.spawner.lock();
-        let (pid, descriptors) = client.call(&Request::Spawn(options), hook_descriptor)?;
+        let mut client = self.sockets.spawner.lock();
+        let (pid, descriptors) = client.send_request(&Request::Spawn(options), hook_descriptor)?;
         let [pidfd, error_pipe] = expect_descriptors(descriptors)?;
         let pid = Pid::from_raw(pid).ok_or(io::Error::other("the spawner returned pid 0"))?;
         Ok(NamespaceProcess { pid, pidfd, error_pipe: error_pipe.into() })
     }
 
     /// Returns the status of `process` once it has exited, after which it must not be asked again.
+    /// It fails if the process has outlived its spawner.
     pub fn reap_process(&self, process: &NamespaceProcess) -> Result<Option<ExitStatus>> {
+        let mut client = self.sockets.spawner.lock();
         if !wait_for_exit(&process.pidfd, Duration::ZERO) {
+            // The next call repeats a failed attempt.
+            let _ = client.restart_if_exited();
             return Ok(None);
         }
-        let client = self.sockets.spawner.lock();
-        let (status, _) = client.call(&Request::Reap, Some(process.pidfd.as_fd()))?;
+        let (status, _) = client.send_request(&Request::Reap, Some(process.pidfd.as_fd()))?;
         Ok(Some(ExitStatus::from_raw(status)))
     }
 
     /// Kills every process in the namespaces, and waits for their end.
     pub fn kill_processes(&self) {
-        let _ = self.init.0.shutdown(Shutdown::Both);
-        let _ = self.sockets.spawner.lock().channel.0.shutdown(Shutdown::Both);
-        if wait_for_exit(&self.init_pidfd, EXIT_TIMEOUT) {
-            // This fails if another process has prepared the namespaces.
-            let _ = waitid(WaitId::PidFd(self.init_pidfd.as_fd()), WaitIdOptions::EXITED);
-            let _ = self.spawner.lock().wait();
+        self.sockets.spawner.lock().shut_down();
+        if reap_init(&self.init_pidfd) {
+            self.sockets.spawner.lock().reap_spawner();
         }
     }
 }
@@ -167,28 +159,17 @@ impl SocketFactory {
         let is_tcp = kind == Type::STREAM && domain != Domain::UNIX;
         let protocol = protocol.filter(|&it| it != Protocol::TCP).map_or(0, i32::from);
         let kind = (domain.into(), kind.into(), protocol);
-        let mut client = self.spawner.lock();
-        if let Some(socket) = client.unused_sockets.get_mut(&kind).and_then(Vec::pop) {
+        let mut unused_sockets = self.unused_sockets.lock();
+        if let Some(socket) = unused_sockets.get_mut(&kind).and_then(Vec::pop) {
             return Ok(socket.into());
         }
         let count = if is_tcp { get_batch_size() } else { 1 };
-        let (errno, mut sockets) = client
-            .call(&Request::CreateSockets { kind, count }, None)
+        let (errno, mut sockets) = (self.spawner.lock())
+            .send_request(&Request::CreateSockets { kind, count }, None)
             .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))?;
         let socket = sockets.pop().ok_or_else(|| io::Error::from_raw_os_error(errno))?;
-        client.unused_sockets.insert(kind, sockets);
+        unused_sockets.insert(kind, sockets);
         Ok(socket.into())
-    }
-}
-
-impl SpawnerClient {
-    fn call(
-        &self,
-        request: &Request,
-        descriptor: Option<BorrowedFd<'_>>,
-    ) -> Result<(i32, Vec<OwnedFd>)> {
-        self.channel.send(request, descriptor.as_slice())?;
-        self.channel.receive_reply()
     }
 }
 
@@ -199,6 +180,16 @@ impl NamespaceProcess {
         ensure!(cause.is_empty(), cause);
         Ok(())
     }
+}
+
+/// Returns whether init has exited within [`EXIT_TIMEOUT`].
+fn reap_init(pidfd: &OwnedFd) -> bool {
+    let has_exited = wait_for_exit(pidfd, EXIT_TIMEOUT);
+    if has_exited {
+        // This fails if another process has prepared the namespaces.
+        let _ = waitid(WaitId::PidFd(pidfd.as_fd()), WaitIdOptions::EXITED);
+    }
+    has_exited
 }
 
 fn get_batch_size() -> usize {

@@ -4,6 +4,7 @@
 //! with threads cannot change that one. So the caller sends requests to this process.
 
 use std::{
+    fs::File,
     net::Shutdown,
     os::{
         fd::{AsFd, OwnedFd},
@@ -42,10 +43,16 @@ pub(crate) fn run_helper(exec_hook: ExecHook) -> Result<()> {
     // A service manager signals every process of a unit, and the program must move before it ends.
     SigSet::from_iter([Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM]).thread_block()?;
     let channel = Channel::from_stdin()?;
-    let [init_socket, user, pid, mount] = expect_descriptors(channel.receive::<()>()?.1)?;
-    let result = join_namespaces([user, pid]);
-    let result = (channel.send_reply(result.map(|has_ipv6| (has_ipv6, Vec::new()))))
-        .and_then(|()| serve_requests(&channel, &mount, exec_hook));
+    let mut descriptors = channel.receive::<()>()?.1;
+    let previous_namespaces = descriptors.split_off(descriptors.len().min(4));
+    let [init_socket, user, pid, mount] = expect_descriptors(descriptors)?;
+    let reply = match previous_namespaces.is_empty() {
+        true => create_namespaces([user, pid]),
+        false => (join_namespaces([user, pid].into_iter().chain(previous_namespaces)))
+            .map(|()| (false, Vec::new())),
+    };
+    let result =
+        channel.send_reply(reply).and_then(|()| serve_requests(&channel, &mount, exec_hook));
     // The caller has exited, but a wrapper script may have inherited init's socket too.
     UnixStream::from(init_socket).shutdown(Shutdown::Both)?;
     // Init's exit waits until every process of its namespace is reaped.
@@ -53,17 +60,23 @@ pub(crate) fn run_helper(exec_hook: ExecHook) -> Result<()> {
     result
 }
 
-/// Returns whether the network has IPv6.
-fn join_namespaces(namespaces: [OwnedFd; 2]) -> Result<bool> {
-    let settings = network::read_host_settings();
+fn join_namespaces(namespaces: impl IntoIterator<Item = OwnedFd>) -> Result<()> {
     for namespace in namespaces {
         move_into_link_name_space(namespace.as_fd(), None).context("cannot join a namespace")?;
     }
+    Ok(())
+}
+
+/// Returns whether the network has IPv6, and the new namespaces, which a later spawner joins.
+fn create_namespaces(init_namespaces: [OwnedFd; 2]) -> Result<(bool, Vec<OwnedFd>)> {
+    let settings = network::read_host_settings();
+    join_namespaces(init_namespaces)?;
     process::create_time_namespace([0, 0]).context("cannot create a time namespace")?;
     syscalls::unshare_namespaces(UnshareFlags::NEWIPC).context("cannot create an IPC namespace")?;
     syscalls::unshare_namespaces(UnshareFlags::NEWNET)
         .context("cannot create a network namespace")?;
-    network::configure_network(&settings)
+    let namespaces = vec![File::open("/proc/self/ns/ipc")?, File::open("/proc/self/ns/net")?];
+    Ok((network::configure_network(&settings)?, namespaces.into_iter().map(Into::into).collect()))
 }
 
 fn serve_requests(channel: &Channel, mount_namespace: &OwnedFd, exec_hook: ExecHook) -> Result<()> {

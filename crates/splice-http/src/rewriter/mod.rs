@@ -1,5 +1,6 @@
 //! Replaces a client's own claims about its address with the real one, as a reverse proxy does.
 
+mod encryption;
 mod origin;
 mod raw;
 #[cfg(test)]
@@ -7,6 +8,8 @@ mod tests;
 
 use std::io;
 
+use encryption::TlsCheck;
+pub use encryption::refuse_quic_handshake;
 use httparse::{EMPTY_HEADER, Status};
 pub use origin::ClientOrigin;
 use origin::is_proxy_header;
@@ -37,6 +40,9 @@ pub struct RequestRewriter {
     scanned_len: usize,
     /// The gateway has not split the stream, so any number of HTTP/1 requests may follow each other.
     is_raw: bool,
+    /// Only a server that cannot move needs it.
+    #[serde(skip)]
+    tls_check: Option<TlsCheck>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +88,7 @@ impl RequestRewriter {
             unparsed: Vec::new(),
             scanned_len: 0,
             is_raw: false,
+            tls_check: None,
         }
     }
 
@@ -96,12 +103,20 @@ impl RequestRewriter {
         Self { position: Position::Preface(0), ..Self::new(origin) }
     }
 
+    /// Makes a stream fail if it starts with a TLS handshake.
+    pub fn refuse_tls(self) -> Self {
+        Self { tls_check: Some(TlsCheck::default()), ..self }
+    }
+
     pub fn push_input(&mut self, data: &[u8]) {
+        self.tls_check.iter_mut().for_each(|check| check.push_input(data));
         self.unparsed.extend_from_slice(data);
     }
 
     /// Returns the next bytes for the server. An incomplete head is withheld.
     pub fn poll_output(&mut self) -> io::Result<Vec<u8>> {
+        self.tls_check.iter().try_for_each(TlsCheck::check_input)?;
+        self.tls_check.take_if(|check| check.is_complete());
         let (unparsed, mut output) = (std::mem::take(&mut self.unparsed), Vec::new());
         let mut input = &unparsed[..];
         while !input.is_empty()
@@ -116,7 +131,9 @@ impl RequestRewriter {
 
     /// Returns whether all further input may bypass the rewriter.
     pub fn is_complete(&self) -> bool {
-        matches!(self.position, Position::End) && self.unparsed.is_empty()
+        matches!(self.position, Position::End)
+            && self.unparsed.is_empty()
+            && self.tls_check.is_none()
     }
 
     /// Returns how much of `input` it has consumed, or `None` if it needs more.

@@ -235,3 +235,25 @@ fn claim_after_an_invalid_request_line_is_refused() {
         }
     }
 }
+
+#[test]
+fn tls_is_refused_in_each_form_and_other_binary_protocols_pass() {
+    let cases: [(&[u8], bool); 8] = [
+        (b"\x16\x03\x01\x02\x00\x01\x00", false),
+        (b"\x16\x00\x00\x02\x00\x01\x00", false),
+        (b"\x15\x03\x03\x00\x02\x01\x5a", false),
+        (b"\x85\x2e\x01\x03\x03\x00\x15", false),
+        // Minecraft, MongoDB, memcached and MQTT.
+        (b"\x16\x00\xff\x05\x0fmc.example.test", true),
+        (b"\x16\x01\x00\x00\x07\x00\x00\x00", true),
+        (b"\x80\x00\x00\x03\x00\x00\x00\x00", true),
+        (b"\x10\x0c\x00\x04MQTT", true),
+    ];
+    for (input, should_pass) in cases {
+        for step_len in STEP_LENS {
+            let rewriter = RequestRewriter::for_raw_stream(create_origin("192.0.2.1", false));
+            let output = rewrite_input(rewriter.refuse_tls(), input, step_len);
+            assert_eq!(output.ok().as_deref(), should_pass.then_some(input), "{input:?}");
+        }
+    }
+}

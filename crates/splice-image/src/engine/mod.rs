@@ -3,6 +3,7 @@
 mod batch;
 mod capture;
 mod clocks;
+mod crashes;
 mod descriptors;
 mod files;
 mod host;

@@ -346,6 +346,7 @@ impl Skeleton {
         // The first threads may already have ended a later one, or killed its process.
         let results = tids
             .rev()
+            .inspect(|tid| super::crashes::enable_exit_stop(**tid))
             .map(|tid| monitor.resume_thread(*tid, get_registers(*tid)?))
             .collect::<Vec<_>>();
         ensure!(results.iter().any(Result::is_ok), "the skeleton was killed before its activation");

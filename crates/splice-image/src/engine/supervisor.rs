@@ -13,9 +13,9 @@ use nix::sys::pthread::{Pthread, pthread_kill, pthread_self};
 use nix::sys::signal::SigSet;
 use parking_lot::{Condvar, Mutex};
 
+use super::crashes::{self, CrashScope, wait_for_tracee};
 use super::seccomp::monitor::Monitor;
 use super::sys::jobs::{Job, WAKEUP_SIGNAL, install_wakeup_handler, lend_job};
-use super::sys::ptrace::wait_for_tracee;
 use super::tracer::decode_status;
 
 /// A signal that arrives just before the thread's `waitpid` does not end that call.
@@ -31,6 +31,7 @@ struct State {
     thread: Option<(ThreadId, Pthread)>,
     has_ended: bool,
     jobs: Vec<Job>,
+    crash_scope: Arc<Mutex<CrashScope>>,
 }
 
 impl Supervisor {
@@ -41,6 +42,7 @@ impl Supervisor {
         install_wakeup_handler();
         let _ = signals.thread_unblock();
         state.lock().thread = Some((thread::current().id(), pthread_self()));
+        crashes::start_watch(state.lock().crash_scope.clone());
         let mut last_stop = Instant::now();
         loop {
             let mut has_ended = false;
@@ -67,6 +69,10 @@ impl Supervisor {
                 return;
             }
         }
+    }
+
+    pub fn set_crash_scope(&self, scope: CrashScope) {
+        *self.0.0.lock().crash_scope.lock() = scope;
     }
 
     /// Runs `function` on the tracer's thread. The program's signals and reported calls wait

@@ -10,7 +10,8 @@ use nix::unistd::Pid;
 use rustc_hash::FxHashMap;
 use syscalls::Sysno;
 
-use super::sys::ptrace::{get_registers, set_registers, wait_for_tracee};
+use super::crashes::wait_for_tracee;
+use super::sys::ptrace::{get_registers, set_registers};
 
 /// Threads die with the tracer. They never run with the engine's registers, or after a release.
 pub const TRACE_OPTIONS: Options = Options::PTRACE_O_TRACESYSGOOD

@@ -70,6 +70,12 @@ impl Context {
         self.finish.is_some()
     }
 
+    /// Returns whether no stream is open, and the gateways have acknowledged all output.
+    #[doc(hidden)]
+    pub fn are_tunnels_idle(&self) -> bool {
+        self.holder.tunnels().all(Tunnel::is_idle)
+    }
+
     /// Continues the finish of a checkpoint, whose streams are already closed.
     pub(crate) fn inherit_finish(&mut self, has_state: bool) {
         self.start_finish(if has_state { ServiceState::Running } else { ServiceState::Lost });

@@ -202,7 +202,7 @@ impl Bridge {
                     part,
                     arguments,
                     namespaces,
-                    isolation.host_relay.gateways().clone(),
+                    &isolation.host_relay,
                     self.images.wakeup.create_waker(),
                 )
                 .map(|target| self.images.transfer = Transfer::Target(target.into()))

@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     os::unix::process::CommandExt,
-    process::{ChildStdin, Command, Stdio},
+    process::{Child, Command, Stdio},
 };
 
 use procfs::process::{Process, all_processes};
@@ -25,9 +25,9 @@ pub(super) fn spawn_group_leader(command: &mut Command) -> io::Result<Pid> {
     Ok(Pid::from_child(&command.process_group(0).spawn()?))
 }
 
-/// Starts a process that kills the group `group_id` once the returned pipe closes, which covers a
+/// Starts a process that kills the group `group_id` once its `stdin` closes, which covers a
 /// sidecar that is killed itself.
-pub(super) fn spawn_watchdog(group_id: Pid) -> Option<ChildStdin> {
+pub(super) fn spawn_watchdog(group_id: Pid) -> Option<Child> {
     Command::new("/bin/sh")
         .args(["-c", WATCHDOG_SCRIPT, "splice-watchdog", &group_id.as_raw_nonzero().to_string()])
         .env_clear()
@@ -37,8 +37,7 @@ pub(super) fn spawn_watchdog(group_id: Pid) -> Option<ChildStdin> {
         .process_group(0)
         .spawn()
         .inspect_err(|error| tracing::warn!(%error, "cannot start /bin/sh as the child's watchdog"))
-        .ok()?
-        .stdin
+        .ok()
 }
 
 /// Kills and reaps every descendant, whatever its group or session. Each pass adopts the next level.

@@ -11,7 +11,7 @@ use std::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::process::ExitStatusExt,
     },
-    process::{ChildStdin, Command, ExitStatus},
+    process::{self, Command, ExitStatus},
     rc::Rc,
     time::{Duration, Instant},
 };
@@ -81,7 +81,8 @@ pub(crate) struct Child {
     pidfd: OwnedFd,
     supervision: Supervision,
     /// Set once the child is reaped, after which `pid` may belong to another process.
-    exit_status: Option<ExitStatus>,
+    /// An error means that its parent, the namespaces' helper, was killed earlier.
+    exit_status: Option<Result<ExitStatus>>,
     start_time: Instant,
     last_reap_time: Instant,
     /// When the child was asked to exit, and how long it may take.
@@ -93,7 +94,7 @@ pub(crate) struct Child {
 /// What ends the child's descendants, also if the sidecar is killed.
 enum Supervision {
     Watchdog {
-        _input: Option<ChildStdin>,
+        watchdog: Option<process::Child>,
         /// The sidecar's own processes, which are not the child's descendants.
         spared_pids: Vec<Pid>,
     },
@@ -119,7 +120,7 @@ impl Child {
             arguments,
             pid,
             Supervision::Watchdog {
-                _input: descendants::spawn_watchdog(pid),
+                watchdog: descendants::spawn_watchdog(pid),
                 spared_pids: Vec::new(),
             },
         )
@@ -226,8 +227,9 @@ impl Child {
 
     pub fn ensure_running(&mut self) -> Result<()> {
         self.reap_children();
-        match self.exit_status {
-            Some(status) => {
+        match &self.exit_status {
+            Some(Err(_)) => bail!("{:?} ended with an unknown status", self.arguments.command[0]),
+            Some(Ok(status)) => {
                 let signal = if status.code() == Some(SHELL_KILL_CODE) { " (SIGKILL)" } else { "" };
                 bail!("{:?} ended with {status}{signal}", self.arguments.command[0])
             }
@@ -236,15 +238,30 @@ impl Child {
     }
 
     /// Adds the child's exit status to an `error` of its socket, which closes just before the exit.
-    /// Control tells an external kill from a crash by that status. Only the first call waits.
+    /// Control tells an external kill from a crash by that status.
     pub fn add_exit_status(&mut self, error: anyhow::Error) -> anyhow::Error {
-        if !std::mem::replace(&mut self.has_awaited_status, true) {
-            self.wait_for_exit(EXIT_STATUS_TIMEOUT);
-        }
+        self.wait_for_exit_status();
         match self.ensure_running() {
             Ok(()) => error,
             Err(exit) => error.context(exit),
         }
+    }
+
+    /// Gives a child that is about to exit the time to do so. Only the first call waits.
+    pub fn wait_for_exit_status(&mut self) {
+        if !std::mem::replace(&mut self.has_awaited_status, true) {
+            self.wait_for_exit(EXIT_STATUS_TIMEOUT);
+        }
+        self.reap_children();
+    }
+
+    pub fn has_exit_status(&self) -> bool {
+        self.exit_status.is_some()
+    }
+
+    /// Returns whether the child has exited with status 0, and is reaped.
+    pub fn has_succeeded(&self) -> bool {
+        matches!(self.exit_status, Some(Ok(status)) if status.success())
     }
 
     /// Reaps the orphaned descendants that have exited, unless that was done recently.
@@ -303,15 +320,19 @@ impl Child {
     fn reap_children(&mut self) {
         if let Supervision::Init(namespaces, process) = &self.supervision {
             if self.exit_status.is_none() {
-                // Without the helper that is its parent, the child was killed with its namespaces.
-                let killed = ExitStatus::from_raw(Signal::KILL.as_raw());
-                self.exit_status = namespaces.reap_process(process).unwrap_or(Some(killed));
+                self.exit_status = namespaces.reap_process(process).transpose();
             }
             return;
         }
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
             if pid == self.pid {
-                self.exit_status = Some(ExitStatus::from_raw(status.as_raw()));
+                self.exit_status = Some(Ok(ExitStatus::from_raw(status.as_raw())));
+            } else if let Supervision::Watchdog { watchdog, .. } = &mut self.supervision
+                && watchdog.take_if(|it| Pid::from_child(it) == pid).is_some()
+                && self.exit_status.is_none()
+            {
+                tracing::warn!("restarting the child's watchdog, which has exited");
+                *watchdog = descendants::spawn_watchdog(self.pid);
             }
         }
     }

@@ -11,6 +11,8 @@ use splice_api::{AdapterProgram, LAUNCH_FILE_VARIABLE, LaunchFile, Scheme};
 use splice_http::{ClientOrigin, RequestRewriter};
 use splice_sdk::ClientInfo;
 
+use super::Client;
+
 #[derive(Debug, clap::Args)]
 pub(crate) struct ForwardArguments {
     /// Relay each stream and UDP flow to this address, on which COMMAND listens.
@@ -36,23 +38,39 @@ impl ForwardArguments {
         self.address.is_some()
     }
 
+    /// Returns whether a server without namespaces must get no encrypted request of `client`. It sees
+    /// its host as the peer, and may believe a header that the sidecar cannot remove.
+    pub(super) fn must_refuse_encryption(&self, client: Client) -> bool {
+        matches!(client, Client::Remote(ip) if !self.is_trusted_proxy(ip))
+    }
+
+    fn is_trusted_proxy(&self, ip: IpAddr) -> bool {
+        self.trusted_proxies.iter().any(|network| network.contains(&ip))
+    }
+
     /// Returns `None` if `client` is a trusted proxy, or if its stream needs no rewrite.
     ///
     /// A server without namespaces or a PROXY header sees its host as the peer, and may take that
     /// for a trusted proxy. So it must get no client's claim on any URL.
     pub(super) fn create_rewriter(
         &self,
-        client: &ClientInfo,
+        info: &ClientInfo,
+        client: Client,
         has_namespaces: bool,
     ) -> Option<RequestRewriter> {
-        let ip = client.client_address.ip().to_canonical();
+        let ip = info.client_address.ip().to_canonical();
         let origin =
-            ClientOrigin { ip, has_tls: !matches!(client.protocol, Scheme::Ws | Scheme::Tcp) };
-        match client.protocol {
-            _ if self.trusted_proxies.iter().any(|network| network.contains(&ip)) => None,
+            ClientOrigin { ip, has_tls: !matches!(info.protocol, Scheme::Ws | Scheme::Tcp) };
+        match info.protocol {
+            _ if self.is_trusted_proxy(ip) => None,
             Scheme::Ws | Scheme::Wss => Some(RequestRewriter::new(origin)),
             _ if !has_namespaces && !self.proxy_protocol => {
-                Some(RequestRewriter::for_raw_stream(origin))
+                let rewriter = RequestRewriter::for_raw_stream(origin);
+                Some(if self.must_refuse_encryption(client) {
+                    rewriter.refuse_tls()
+                } else {
+                    rewriter
+                })
             }
             Scheme::Tls => Some(RequestRewriter::for_http2(origin)),
             _ => None,

@@ -123,6 +123,18 @@ impl Connector {
         }
     }
 
+    /// Returns the main process of a server on the host's network.
+    pub fn get_listener_pid(&self) -> Option<i32> {
+        let ServerNetwork::Host { check, .. } = &self.network else { return None };
+        check.get_owner_pid()
+    }
+
+    /// See [`ListenerCheck::find_next_owner`].
+    pub fn find_next_listener_owner(&mut self) -> bool {
+        let ServerNetwork::Host { check, .. } = &mut self.network else { return false };
+        check.find_next_owner()
+    }
+
     pub fn forget_listeners(&mut self) {
         if let ServerNetwork::Namespace { listeners, .. } = &mut self.network {
             *listeners = None;
@@ -164,12 +176,15 @@ fn open_host_socket(
     host_address: &mut HostAddress,
 ) -> io::Result<(Socket, IpAddr)> {
     let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
-    let source = match client {
-        Client::Local(_) => None,
-        Client::Remote(_) => Some(host_address.find_ip()?),
+    let (source, destination) = match client {
+        Client::Local(ip) => (Some(ip).filter(|ip| ip.is_ipv4() == address.is_ipv4()), None),
+        Client::Remote(_) => {
+            let ip = host_address.find_ip()?;
+            (Some(ip), Some(ip).filter(|_| check.has_wildcard()))
+        }
     };
     source.map_or(Ok(()), |source| bind_source(&socket, source))?;
-    Ok((socket, source.filter(|_| check.has_wildcard()).unwrap_or(address.ip())))
+    Ok((socket, destination.unwrap_or(address.ip())))
 }
 
 /// Returns a non-blocking socket in the child's namespace that has the address `source`.

@@ -7,7 +7,6 @@ use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
     Forwarder,
-    connector::Connector,
     server::{Isolation, Server},
 };
 use crate::image::{
@@ -114,9 +113,8 @@ impl Forwarder {
         // The skeleton repeats a `connect` in progress, which must not leave before the activation.
         isolation.host_relay.direct().pause_admission();
         let (arguments, namespaces) = (self.child_arguments.clone(), isolation.namespaces.clone());
-        let (gateways, waker) =
-            (isolation.host_relay.gateways().clone(), self.wakeup.create_waker());
-        self.target = Some(MoveTarget::start(key, part, arguments, namespaces, gateways, waker)?);
+        let (host_relay, waker) = (&isolation.host_relay, self.wakeup.create_waker());
+        self.target = Some(MoveTarget::start(key, part, arguments, namespaces, host_relay, waker)?);
         Ok(())
     }
 
@@ -127,9 +125,9 @@ impl Forwarder {
         let restored = std::task::ready!(target.poll_restore(context, &mut self.relays))?;
         if let Some(RestoredServer { header, child, program }) = restored {
             child.register_exit(context)?;
-            let connector =
-                Connector::for_namespace(header.address, isolation.namespaces.sockets())?;
-            self.server = Some(Server { child, program: Some(program), connector });
+            let namespaces = &isolation.namespaces;
+            self.server =
+                Some(Server::for_namespaces(child, Some(program), header.address, namespaces)?);
         }
         Poll::Ready(Ok(()))
     }
@@ -137,6 +135,9 @@ impl Forwarder {
     /// Kills a server that may run elsewhere. Returns whether this instance's server still runs.
     pub(super) fn end_handover(&mut self) -> bool {
         self.monitor = None;
+        if let Some(Server { program: Some(program), .. }) = &self.server {
+            program.set_client_port(None);
+        }
         match self.source.take() {
             Some(Ok(source)) if source.is_frozen() => {
                 source.release();

@@ -29,11 +29,20 @@ pub(super) struct ListenerCheck {
     /// The sockets that listened at the last check. The child or its descendants own them all.
     inodes: HashSet<Inode>,
     has_wildcard: bool,
+    /// The process nearest to the child that had a listener when those last changed.
+    owner_pid: Option<i32>,
 }
 
 impl ListenerCheck {
     pub fn new(address: SocketAddr, child_pid: i32, list_sockets: ListSockets) -> Self {
-        Self { list_sockets, address, child_pid, inodes: HashSet::new(), has_wildcard: false }
+        Self {
+            list_sockets,
+            address,
+            child_pid,
+            inodes: HashSet::new(),
+            has_wildcard: false,
+            owner_pid: None,
+        }
     }
 
     /// Returns whether the server also listens on the host's other addresses of that family.
@@ -41,12 +50,23 @@ impl ListenerCheck {
         self.has_wildcard
     }
 
+    pub fn get_owner_pid(&self) -> Option<i32> {
+        self.owner_pid
+    }
+
+    /// Returns whether a listener has outlived its owner, and then records the new one.
+    pub fn find_next_owner(&mut self) -> bool {
+        let owner_pid = check_ownership(&self.inodes, self.child_pid, self.address).ok().flatten();
+        self.owner_pid = owner_pid.or(self.owner_pid);
+        owner_pid.is_some()
+    }
+
     /// Returns whether the child listens on the address, and fails if another process does.
     pub fn refresh(&mut self) -> Result<bool> {
         let previous = std::mem::take(&mut self.inodes);
         let current = self.list_listeners().context("cannot list listening sockets")?;
         if !current.is_subset(&previous) {
-            check_ownership(&current, self.child_pid, self.address)?;
+            self.owner_pid = check_ownership(&current, self.child_pid, self.address)?;
         }
         self.inodes = current;
         Ok(!self.inodes.is_empty())
@@ -78,13 +98,18 @@ impl ListenerCheck {
     }
 }
 
-/// Fails unless `root_pid` and its descendants have all of `expected` open.
-fn check_ownership(expected: &HashSet<Inode>, root_pid: i32, address: SocketAddr) -> Result<()> {
+/// Fails unless `root_pid` and its descendants have all of `expected` open. Returns the first
+/// process that has one.
+fn check_ownership(
+    expected: &HashSet<Inode>,
+    root_pid: i32,
+    address: SocketAddr,
+) -> Result<Option<i32>> {
     let mut children = HashMap::<i32, Vec<i32>>::new();
     for stat in all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
         children.entry(stat.ppid).or_default().push(stat.pid);
     }
-    let (mut inodes, mut unreadable_pid) = (HashSet::new(), None);
+    let (mut inodes, mut unreadable_pid, mut owner_pid) = (HashSet::new(), None, None);
     let mut unvisited_pids = vec![root_pid];
     while let Some(pid) = unvisited_pids.pop() {
         unvisited_pids.extend(children.remove(&pid).unwrap_or_default());
@@ -98,9 +123,10 @@ fn check_ownership(expected: &HashSet<Inode>, root_pid: i32, address: SocketAddr
                 _ => None,
             }
         }));
+        owner_pid = owner_pid.or_else(|| (!expected.is_disjoint(&inodes)).then_some(pid));
     }
     match unreadable_pid {
-        _ if expected.is_subset(&inodes) => Ok(()),
+        _ if expected.is_subset(&inodes) => Ok(owner_pid),
         Some(pid) => bail!(
             "cannot verify that the server owns the listener on {address}: process {pid} is not \
              dumpable, and such a server needs its own namespaces"

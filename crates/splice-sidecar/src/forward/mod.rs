@@ -4,6 +4,7 @@ mod addresses;
 mod arguments;
 mod connection;
 mod connector;
+mod exit;
 mod handover;
 mod host_address;
 mod listener;
@@ -14,7 +15,13 @@ mod server;
 mod udp;
 mod websocket;
 
-use std::{io, net::SocketAddr, os::fd::AsFd, task::Poll, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::AsFd,
+    task::Poll,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context as _, Result};
 use splice_api::Scheme;
@@ -62,6 +69,8 @@ pub(crate) struct Forwarder {
     is_starting: bool,
     /// The relays that connected in this turn. One check of the listener covers them all.
     unchecked_keys: Vec<usize>,
+    /// Set once the server has exited.
+    flush_deadline: Option<Instant>,
     max_relay_count: usize,
     wakeup: Wakeup,
     address: SocketAddr,
@@ -98,6 +107,7 @@ impl Forwarder {
             isolation: NamespaceSource::open().and_then(Isolation::create),
             is_starting: false,
             unchecked_keys: Vec::new(),
+            flush_deadline: None,
             max_relay_count: descriptor_limit - reserved_count.min(descriptor_limit / 2),
             wakeup: Wakeup::new()?,
             address,
@@ -146,15 +156,15 @@ impl Forwarder {
     fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<usize> {
         self.check_descriptor_limit()?;
         let info = context.stream_info(stream).ok_or(io::ErrorKind::NotConnected)?.client;
+        let client = Client::new(info.client_address.ip(), self.launch.is_single_machine);
         let mut relay = if self.arguments.proxy_protocol {
             // A server takes the client's address from the header only if it trusts the sender.
             let header = proxy_header::encode_header(info.client_address, info.public_address);
             Relay::new(stream, Client::Local(self.address.ip()), header)
         } else {
-            let client = Client::new(info.client_address.ip(), self.launch.is_single_machine);
             Relay::new(stream, client, Vec::new())
         };
-        relay.set_rewriter(self.arguments.create_rewriter(&info, self.isolation.is_ok()));
+        relay.set_rewriter(self.arguments.create_rewriter(&info, client, self.isolation.is_ok()));
         if matches!(info.protocol, Scheme::Ws | Scheme::Wss) {
             relay.expect_http_response();
         }
@@ -295,13 +305,12 @@ impl Service for Forwarder {
     }
 
     fn handle_io(&mut self, context: &mut Context, key: u32) {
-        let result = match (key, &mut self.server) {
-            (EXIT_KEY, Some(server)) => server.child.ensure_running().map_err(Into::into),
-            (WAKE_KEY, _) => self.handle_wakeup(context),
-            (FIRST_UDP_KEY.., _) => return self.advance_flows(context, key),
-            _ => return self.advance_relay(context, key as usize),
-        };
-        result.unwrap_or_else(|error| context.fail(error));
+        match key {
+            EXIT_KEY => self.poll_exit(context),
+            WAKE_KEY => self.handle_wakeup(context).unwrap_or_else(|error| context.fail(error)),
+            FIRST_UDP_KEY.. => self.advance_flows(context, key),
+            _ => self.advance_relay(context, key as usize),
+        }
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
@@ -309,6 +318,10 @@ impl Service for Forwarder {
             self.poll_start(context).unwrap_or_else(|error| context.fail(error));
         }
         self.check_new_connections(context);
+        self.confirm_output_ends(context);
+        if self.flush_deadline.is_some() {
+            self.poll_exit(context);
+        }
         if let Some(server) = &mut self.server {
             server.child.reap_orphans(context.now());
             server.connector.forget_listeners();

@@ -42,6 +42,9 @@ pub(super) struct Relay {
     rewriter: Option<Box<RequestRewriter>>,
     input_state: InputState,
     has_output_ended: bool,
+    /// It has read the end of the output, which a crash may have caused. A further read repeats it.
+    #[serde(skip)]
+    is_end_unconfirmed: bool,
     /// A write has reported the server's reset, which follows the output that is still unread.
     has_server_reset: bool,
     /// A QUIC client has finished its input, which stays valid if the other direction fails.
@@ -83,6 +86,7 @@ impl Relay {
             rewriter: None,
             input_state: InputState::Open,
             has_output_ended: false,
+            is_end_unconfirmed: false,
             has_server_reset: false,
             has_complete_upload: false,
             is_output_abandoned: false,
@@ -299,8 +303,8 @@ impl Relay {
             match self.connection.read(buffer) {
                 Ok(0) if self.has_server_reset => return Err(ErrorKind::ConnectionReset.into()),
                 Ok(0) => {
-                    self.has_output_ended = true;
-                    context.finish(self.stream);
+                    self.is_end_unconfirmed = true;
+                    break;
                 }
                 Ok(byte_count) => self.send_output(context, &buffer[..byte_count])?,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -308,6 +312,31 @@ impl Relay {
             }
         }
         Ok(())
+    }
+
+    pub fn has_output_ended(&self) -> bool {
+        self.has_output_ended
+    }
+
+    pub fn is_end_unconfirmed(&self) -> bool {
+        self.is_end_unconfirmed
+    }
+
+    /// `has_crashed` must be from after the read that has found the end.
+    pub fn confirm_output_end(
+        &mut self,
+        context: &mut Context,
+        has_crashed: bool,
+    ) -> io::Result<()> {
+        if !std::mem::take(&mut self.is_end_unconfirmed) {
+            return Ok(());
+        }
+        if has_crashed {
+            return Err(io::Error::other("the server has crashed"));
+        }
+        self.has_output_ended = true;
+        context.finish(self.stream);
+        self.close_if_complete(context)
     }
 
     /// Output that the stream discards builds no backlog, so it needs a limit of its own.

@@ -30,6 +30,8 @@ pub(crate) struct RelayTable {
     placeholder_keys: FxHashMap<ConnectionKey, usize>,
     /// The image engine owns the sockets, or the server does not run yet.
     is_suspended: bool,
+    /// The relays that have read the end of their output in this turn.
+    ended_keys: Vec<usize>,
     read_buffer: Box<[u8]>,
 }
 
@@ -40,6 +42,7 @@ impl RelayTable {
             keys_by_stream: FxHashMap::default(),
             placeholder_keys: FxHashMap::default(),
             is_suspended,
+            ended_keys: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
         }
     }
@@ -82,7 +85,24 @@ impl RelayTable {
         }
         if result.is_err() || relay.is_complete() || relay.poll_reset(context, key as u64) {
             self.keys_by_stream.remove(&self.relays.remove(key).stream());
+        } else if relay.is_end_unconfirmed() {
+            self.ended_keys.push(key);
         }
+    }
+
+    pub(super) fn take_ended_keys(&mut self) -> Vec<usize> {
+        std::mem::take(&mut self.ended_keys)
+    }
+
+    /// Closes each stream that has all its output, after the server's exit.
+    pub(super) fn close_ended_relays(&mut self, context: &mut Context) {
+        self.relays.retain(|_, relay| {
+            if relay.has_output_ended() {
+                context.close(relay.stream());
+                self.keys_by_stream.remove(&relay.stream());
+            }
+            !relay.has_output_ended()
+        });
     }
 
     pub(super) fn clear(&mut self) {

@@ -74,6 +74,16 @@ impl Server {
             return Ok(Self { child, program: None, connector });
         };
         let (child, program) = isolation.spawn_child(arguments, ("PORT", &port))?;
+        Self::for_namespaces(child, program, address, namespaces)
+    }
+
+    pub fn for_namespaces(
+        child: Child,
+        program: Option<Program>,
+        address: SocketAddr,
+        namespaces: &Namespaces,
+    ) -> Result<Self> {
+        program.iter().for_each(|program| program.set_client_port(Some(address.port())));
         Ok(Self {
             child,
             program,

@@ -34,6 +34,7 @@ pub(crate) const WAKE_KEY: u32 = u32::MAX - 1;
 const FORMAT_VERSION: u32 = 1;
 const HEADER_PART_KEY: u64 = u64::from_be_bytes(*b"image:hd");
 const OUTBOUND_PART_KEY: u64 = u64::from_be_bytes(*b"image:ob");
+const QUERIES_PART_KEY: u64 = u64::from_be_bytes(*b"image:dq");
 const RECORD_PART_KEY: u64 = u64::from_be_bytes(*b"image:rc");
 
 /// It follows [`FORMAT_VERSION`] in the first part.

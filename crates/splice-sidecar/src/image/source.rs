@@ -12,11 +12,11 @@ use splice_image::{
 use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
-    FORMAT_VERSION, HEADER_PART_KEY, Header, OUTBOUND_PART_KEY, RECORD_PART_KEY, Relays, WAKE_KEY,
-    convert_error,
+    FORMAT_VERSION, HEADER_PART_KEY, Header, OUTBOUND_PART_KEY, QUERIES_PART_KEY, RECORD_PART_KEY,
+    Relays, WAKE_KEY, convert_error,
     monitor::{DIRECT_CONNECTION_TIMEOUT, describe_peers},
 };
-use crate::network::{DirectConnections, HostRelay, OutboundSource};
+use crate::network::{DirectConnections, DnsQueries, HostRelay, OutboundSource};
 
 /// The engine's records wait while this much waits for the network.
 const MAX_BACKLOG_BYTES: usize = 512 << 10;
@@ -33,7 +33,9 @@ pub(crate) struct MoveSource {
     round_start_time: Instant,
     direct: DirectConnections,
     outbound: OutboundSource,
+    dns_queries: DnsQueries,
     start_time: Instant,
+    freeze_time: Instant,
     /// Since when new direct connections wait.
     admission_pause_time: Option<Instant>,
     wake: Waker,
@@ -76,6 +78,8 @@ impl MoveSource {
             step,
             direct,
             outbound,
+            dns_queries: host_relay.dns_queries(),
+            freeze_time: start_time,
             start_time,
             admission_pause_time: None,
             wake,
@@ -128,7 +132,7 @@ impl MoveSource {
 
     pub fn poll_freeze(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Poll<Result> {
         if self.step == Step::Converged {
-            self.step = Step::Freezing;
+            (self.step, self.freeze_time) = (Step::Freezing, Instant::now());
             self.engine.freeze([relays.suspend_relays(), self.outbound.freeze()].concat());
         }
         self.handle_events(context, relays)?;
@@ -185,6 +189,10 @@ impl MoveSource {
                 Some(SourceEvent::Frozen) => {
                     let part = self.outbound.export_image(context.is_move_forced())?;
                     context.copy_part(OUTBOUND_PART_KEY, Some(&part));
+                    let queries = self.dns_queries.list_queries(self.freeze_time)?;
+                    if !queries.is_empty() {
+                        context.copy_part(QUERIES_PART_KEY, Some(&postcard::to_vec(&queries)?));
+                    }
                     self.step = Step::Frozen;
                 }
                 Some(SourceEvent::Resumed(error)) => {

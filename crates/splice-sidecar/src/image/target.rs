@@ -8,12 +8,12 @@ use splice_namespace::Namespaces;
 use splice_sdk::{Context, MoveRefusal, Result};
 
 use super::{
-    FORMAT_VERSION, HEADER_PART_KEY, Header, OUTBOUND_PART_KEY, RECORD_PART_KEY, Relays,
-    convert_error,
+    FORMAT_VERSION, HEADER_PART_KEY, Header, OUTBOUND_PART_KEY, QUERIES_PART_KEY, RECORD_PART_KEY,
+    Relays, convert_error,
 };
 use crate::child::{Child, ChildArguments, create_program_options};
 
-use crate::network::{GatewayConnections, OutboundTarget};
+use crate::network::{DnsQueries, HostRelay, OutboundTarget, Query};
 
 pub(crate) struct MoveTarget {
     /// It is dropped first, and kills the skeleton unless that was activated.
@@ -26,6 +26,8 @@ pub(crate) struct MoveTarget {
     staged_image: Option<(Program, Vec<ConnectionQueues>)>,
     snapshot: Option<Vec<u8>>,
     outbound: OutboundTarget,
+    dns_queries: DnsQueries,
+    unanswered_queries: Vec<Query>,
     is_activated: bool,
 }
 
@@ -43,7 +45,7 @@ impl MoveTarget {
         part: &[u8],
         arguments: ChildArguments,
         namespaces: Rc<Namespaces>,
-        gateways: GatewayConnections,
+        host_relay: &HostRelay,
         wake: Waker,
     ) -> Result<Self> {
         if key != HEADER_PART_KEY {
@@ -62,7 +64,7 @@ impl MoveTarget {
                          clients to another program";
             return Err(MoveRefusal(cause.into()).into());
         }
-        let outbound = OutboundTarget::new(gateways, wake.clone());
+        let outbound = OutboundTarget::new(host_relay.gateways().clone(), wake.clone());
         let engine = ImageTarget::start(create_program_options(&namespaces, &arguments), wake)?;
         Ok(Self {
             engine,
@@ -73,6 +75,8 @@ impl MoveTarget {
             staged_image: None,
             snapshot: None,
             outbound,
+            dns_queries: host_relay.dns_queries(),
+            unanswered_queries: Vec::new(),
             is_activated: false,
         })
     }
@@ -84,6 +88,7 @@ impl MoveTarget {
     pub fn restore_part(&mut self, key: u64, part: &[u8]) -> Result {
         match key {
             OUTBOUND_PART_KEY => self.outbound.restore_part(part)?,
+            QUERIES_PART_KEY => self.unanswered_queries = postcard::from_bytes(part)?,
             RECORD_PART_KEY => self.engine.push_record(Bytes::copy_from_slice(part)),
             _ => return Err(format!("an image has no part {key:#x}").into()),
         }
@@ -116,6 +121,7 @@ impl MoveTarget {
         self.is_activated = true;
         self.engine.activate();
         self.outbound.activate();
+        self.dns_queries.repeat_queries(std::mem::take(&mut self.unanswered_queries));
     }
 
     pub fn is_activated(&self) -> bool {

@@ -42,8 +42,6 @@ pub(crate) enum Peer {
     Exposed(SocketAddr),
     /// It has sent datagrams to a socket that is still open, and knows that by the host's address.
     Datagrams(SocketAddr),
-    /// A DNS query to this server has no answer yet.
-    Resolver(SocketAddr),
 }
 
 /// The open direct connections, which the event loop and the relay's thread share.
@@ -117,12 +115,7 @@ impl DirectConnections {
         }
     }
 
-    pub(super) fn register_connection(&self, peer: Peer) -> Registration {
-        let key = self.0.table.lock().entries.insert((peer, Instant::now()));
-        Registration { connections: self.clone(), key }
-    }
-
-    /// Like [`Self::register_connection`], unless admission is paused.
+    /// Returns `None` while admission is paused.
     pub(super) fn try_admit_connection(&self, peer: Peer) -> Option<Registration> {
         let mut table = self.0.table.lock();
         let key =
@@ -210,7 +203,6 @@ impl fmt::Display for Peer {
             }
             Self::Exposed(address) => write!(formatter, "a client of the exposed port {address}"),
             Self::Datagrams(address) => write!(formatter, "a UDP session with {address}"),
-            Self::Resolver(address) => write!(formatter, "an unanswered DNS query to {address}"),
         }
     }
 }

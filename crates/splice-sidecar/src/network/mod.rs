@@ -9,6 +9,7 @@ pub(crate) mod socket_table;
 
 mod access;
 mod direct;
+mod dns_queries;
 mod exposed;
 mod gateways;
 mod injector;
@@ -22,7 +23,7 @@ use std::{
     rc::Rc,
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -37,6 +38,7 @@ use tokio::{sync::mpsc, task::LocalSet};
 pub(crate) use self::{
     access::{publish_view, wait_for_access},
     direct::{DirectConnections, Peer},
+    dns_queries::Query,
     gateways::{GatewayConnections, OutboundSource, OutboundTarget},
     injector::Injector,
 };
@@ -47,12 +49,23 @@ use crate::forward::is_reserved_address;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait after an error that may persist, such as a full descriptor table.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a move's pause waits for the thread.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The thread ends when this is dropped.
+/// The thread ends when this and each [`DnsQueries`] are dropped.
 pub(crate) struct HostRelay {
     direct: DirectConnections,
     gateways: GatewayConnections,
-    exposed_addresses: mpsc::UnboundedSender<SocketAddr>,
+    requests: mpsc::UnboundedSender<Request>,
+}
+
+/// Carries the child's unanswered DNS queries through a move.
+pub(crate) struct DnsQueries(mpsc::UnboundedSender<Request>);
+
+enum Request {
+    ExposePort(SocketAddr),
+    ListQueries { freeze_time: Instant, reply: std::sync::mpsc::Sender<Vec<Query>> },
+    RepeatQueries(Vec<Query>),
 }
 
 /// What the thread's tasks share.
@@ -84,14 +97,16 @@ impl HostRelay {
             .name("keepalive".into())
             .spawn(move || gateways::mirror_keepalives(&weak_network))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (exposed_addresses, receiver) = mpsc::unbounded_channel();
+        let (requests, receiver) = mpsc::unbounded_channel();
         thread::Builder::new().name("host-relay".into()).spawn(move || {
             let relay = relay_packets(network, listeners, receiver);
             if let Err(error) = LocalSet::new().block_on(&runtime, relay) {
                 tracing::error!(%error, "cannot relay the child's own connections any more");
+                // They would hang, while the instance looks healthy.
+                splice_node::exit_process(1);
             }
         })?;
-        Ok(Self { direct, gateways, exposed_addresses })
+        Ok(Self { direct, gateways, requests })
     }
 
     pub fn direct(&self) -> &DirectConnections {
@@ -104,7 +119,24 @@ impl HostRelay {
 
     /// Relays the connections to the host's `address` to the same port of the child.
     pub fn expose_port(&self, address: SocketAddr) {
-        let _ = self.exposed_addresses.send(address);
+        let _ = self.requests.send(Request::ExposePort(address));
+    }
+
+    pub fn dns_queries(&self) -> DnsQueries {
+        DnsQueries(self.requests.clone())
+    }
+}
+
+impl DnsQueries {
+    /// Returns those that the child, which has stopped after `freeze_time`, may still wait for.
+    pub fn list_queries(&self, freeze_time: Instant) -> Result<Vec<Query>> {
+        let (reply, receiver) = std::sync::mpsc::channel();
+        let _ = self.0.send(Request::ListQueries { freeze_time, reply });
+        receiver.recv_timeout(REQUEST_TIMEOUT).context("cannot list the program's DNS queries")
+    }
+
+    pub fn repeat_queries(&self, queries: Vec<Query>) {
+        let _ = self.0.send(Request::RepeatQueries(queries));
     }
 }
 
@@ -126,29 +158,44 @@ impl Network {
 async fn relay_packets(
     network: Arc<Network>,
     listeners: Vec<std::net::TcpListener>,
-    mut exposed_addresses: mpsc::UnboundedReceiver<SocketAddr>,
+    mut requests: mpsc::UnboundedReceiver<Request>,
 ) -> io::Result<()> {
     let tcp = TcpOutbound::start(network.clone(), listeners)?;
     let udp = Rc::new(UdpOutbound::new(network.clone()));
     let (queue, mut buffer) =
         (splice_node::register_descriptor(network.queue.as_fd())?, Vec::new());
+    let mut relay_packet = || {
+        let (id, packet) = network.queue.receive_packet(&mut buffer)?;
+        match parse_packet(packet) {
+            Some((flow, None)) => tcp.handle_syn(id, flow),
+            Some((flow, Some(payload))) => network.send_verdict(id, udp.send(flow, payload)),
+            None => network.send_verdict(id, Verdict::Discard),
+        }
+        io::Result::Ok(())
+    };
     loop {
-        let mut readiness = tokio::select! {
-            readiness = queue.readable() => readiness?,
-            address = exposed_addresses.recv() => {
-                let Some(address) = address else { return Ok(()) };
-                tokio::task::spawn_local(exposed::serve_port(network.clone(), address));
-                continue;
-            }
-        };
-        match network.queue.receive_packet(&mut buffer) {
-            Ok((id, packet)) => match parse_packet(packet) {
-                Some((flow, None)) => tcp.handle_syn(id, flow),
-                Some((flow, Some(payload))) => network.send_verdict(id, udp.send(flow, payload)),
-                None => network.send_verdict(id, Verdict::Discard),
+        tokio::select! {
+            readiness = queue.readable() => match relay_packet() {
+                Ok(()) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => readiness?.clear_ready(),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot receive a packet of the child");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
             },
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => readiness.clear_ready(),
-            Err(error) => return Err(error),
+            request = requests.recv() => match request {
+                None => return Ok(()),
+                Some(Request::ExposePort(address)) => {
+                    tokio::task::spawn_local(exposed::serve_port(network.clone(), address));
+                }
+                Some(Request::ListQueries { freeze_time, reply }) => {
+                    while relay_packet().is_ok() {}
+                    let _ = reply.send(udp.list_queries(freeze_time));
+                }
+                Some(Request::RepeatQueries(queries)) => {
+                    queries.iter().for_each(|query| udp.repeat_query(query));
+                }
+            },
         }
         tokio::task::consume_budget().await;
     }

@@ -27,6 +27,7 @@ use tokio::{
 use super::{
     Flow, Injector, Network, convert_error,
     direct::{Peer, Registration},
+    dns_queries::{Query, QueryTable},
     get_chosen_ip,
     socket_table::SocketTable,
 };
@@ -35,8 +36,6 @@ use crate::forward::is_reserved_address;
 const DNS_PORT: u16 = 53;
 /// As the mapping of a NAT, by RFC 4787.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-/// A query has a socket of its own, and delays a move until it is answered or this old.
-const DNS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nothing reports that the child has closed a socket.
 const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A further socket replaces the least recently used one.
@@ -47,6 +46,7 @@ pub(super) struct UdpOutbound {
     network: Arc<Network>,
     /// Keyed by the address of the child's socket.
     mappings: RefCell<HashMap<SocketAddr, (Rc<Mapping>, AbortHandle)>>,
+    queries: RefCell<QueryTable>,
     injector: RefCell<Injector>,
     buffer: RefCell<Vec<u8>>,
 }
@@ -56,18 +56,42 @@ struct Mapping {
     socket: UdpSocket,
     use_time: Cell<Instant>,
     is_only_dns: Cell<bool>,
-    unanswered_queries: RefCell<Vec<Registration>>,
+}
+
+/// The sender of a datagram that the child has received.
+enum Sender {
+    Resolver,
+    Other(SocketAddr),
 }
 
 impl UdpOutbound {
     pub fn new(network: Arc<Network>) -> Self {
         let buffer = vec![0; MAX_DATAGRAM_BYTES].into();
         let injector = Injector::new(&network.sockets).into();
-        Self { network, mappings: RefCell::default(), injector, buffer }
+        Self {
+            network,
+            mappings: RefCell::default(),
+            queries: RefCell::default(),
+            injector,
+            buffer,
+        }
     }
 
     /// Sends `payload` from the host, and returns the verdict on the child's packet.
     pub fn send(self: &Rc<Self>, flow: Flow, payload: &[u8]) -> Verdict {
+        self.send_datagram(flow, payload, Query::parse(flow, payload))
+    }
+
+    pub fn repeat_query(self: &Rc<Self>, query: &Query) {
+        self.send_datagram(query.flow, &query.payload, Some(query.clone()));
+    }
+
+    /// See [`QueryTable::list_queries`].
+    pub fn list_queries(&self, freeze_time: Instant) -> Vec<Query> {
+        self.queries.borrow().list_queries(freeze_time)
+    }
+
+    fn send_datagram(self: &Rc<Self>, flow: Flow, payload: &[u8], query: Option<Query>) -> Verdict {
         if is_reserved_address(flow.destination.ip()) {
             return Verdict::Refuse;
         }
@@ -79,12 +103,9 @@ impl UdpOutbound {
                 self.report_errors(&mapping, &error);
                 socket.send_to(payload, &flow.destination.into())
             })?;
-            if flow.destination.port() == DNS_PORT {
-                let query =
-                    self.network.direct.register_connection(Peer::Resolver(flow.destination));
-                mapping.unanswered_queries.borrow_mut().push(query);
-            } else {
-                mapping.is_only_dns.set(false);
+            match query {
+                Some(query) => self.queries.borrow_mut().add_query(query, Instant::now()),
+                None => mapping.is_only_dns.set(false),
             }
             Ok(())
         });
@@ -108,7 +129,6 @@ impl UdpOutbound {
             socket: open_host_socket(child_address)?,
             use_time: Instant::now().into(),
             is_only_dns: true.into(),
-            unanswered_queries: RefCell::default(),
         });
         let task = spawn_local(self.clone().relay_answers(mapping.clone()));
         mappings.insert(child_address, (mapping.clone(), task.abort_handle()));
@@ -133,19 +153,20 @@ impl UdpOutbound {
     /// An answer that is not from a resolver begins a session, which a move would break.
     async fn relay_until_session(&self, mapping: &Mapping) -> Option<Registration> {
         while mapping.use_time.get().elapsed() < IDLE_TIMEOUT {
-            let had_queries = !mapping.unanswered_queries.borrow().is_empty();
-            let Some(peer) = self.receive_answer(mapping).await else { continue };
-            if peer.port() != DNS_PORT
-                && let session @ Some(_) =
-                    self.network.direct.try_admit_connection(Peer::Datagrams(peer))
-            {
-                return session;
-            }
-            if had_queries
-                && mapping.unanswered_queries.borrow().is_empty()
-                && mapping.is_only_dns.get()
-            {
-                break;
+            match self.receive_answer(mapping).await {
+                Some(Sender::Other(peer)) => {
+                    let session = self.network.direct.try_admit_connection(Peer::Datagrams(peer));
+                    if session.is_some() {
+                        return session;
+                    }
+                }
+                Some(Sender::Resolver)
+                    if mapping.is_only_dns.get()
+                        && !self.queries.borrow().has_unanswered_query(mapping.child_address) =>
+                {
+                    break;
+                }
+                _ => {}
             }
         }
         None
@@ -161,19 +182,15 @@ impl UdpOutbound {
         }
     }
 
-    /// Returns the sender, or `None` after an error or [`DNS_TIMEOUT`].
-    async fn receive_answer(&self, mapping: &Mapping) -> Option<SocketAddr> {
+    /// Returns `None` after an error or [`SESSION_CHECK_INTERVAL`].
+    async fn receive_answer(&self, mapping: &Mapping) -> Option<Sender> {
         let interest = Interest::READABLE | Interest::ERROR;
         let receive = mapping.socket.async_io(interest, || self.relay_answer(mapping));
-        let Ok(result) = timeout(DNS_TIMEOUT, receive).await else {
-            mapping.unanswered_queries.borrow_mut().clear();
-            return None;
-        };
-        mapping.unanswered_queries.borrow_mut().pop();
+        let result = timeout(SESSION_CHECK_INTERVAL, receive).await.ok()?;
         result.map_err(|error| self.report_errors(mapping, &error)).ok()
     }
 
-    fn relay_answer(&self, mapping: &Mapping) -> io::Result<SocketAddr> {
+    fn relay_answer(&self, mapping: &Mapping) -> io::Result<Sender> {
         let mut buffer = self.buffer.borrow_mut();
         let flags = rustix::net::RecvFlags::empty();
         let (byte_count, _, source) =
@@ -182,7 +199,13 @@ impl UdpOutbound {
         let source = SocketAddr::try_from(source.ok_or(io::ErrorKind::InvalidData)?)?;
         let flow = Flow { source, destination: mapping.child_address };
         self.injector.borrow_mut().inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
-        Ok(source)
+        let is_answer =
+            self.queries.borrow_mut().handle_answer(flow, &buffer[..byte_count], Instant::now());
+        Ok(if is_answer || source.port() == DNS_PORT {
+            Sender::Resolver
+        } else {
+            Sender::Other(source)
+        })
     }
 
     /// Repeats each datagram that got an ICMP error inside the namespace, where it gets one too.

@@ -25,9 +25,15 @@ const MAX_DATAGRAM_BYTES: usize = 0xffff;
 pub(in crate::forward) struct HostFlows {
     /// By key of `handle_io`, less [`FIRST_UDP_KEY`].
     sockets: Slab<(ConnectionId, Socket)>,
-    indexes: FxHashMap<ConnectionId, usize>,
+    flows: FxHashMap<ConnectionId, Flow>,
     check_time: Option<Instant>,
     buffer: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Flow {
+    index: usize,
+    refuses_quic: bool,
 }
 
 impl HostFlows {
@@ -40,29 +46,32 @@ impl HostFlows {
         context: &mut Context,
         id: ConnectionId,
         client: Client,
+        refuses_quic: bool,
         connector: &mut Connector,
     ) -> Result<()> {
         self.check_port(context.now(), connector)?;
         let socket = connector.connect_udp_socket(client)?;
         context.register_io(socket.as_fd(), FIRST_UDP_KEY + self.sockets.vacant_key() as u32)?;
-        self.indexes.insert(id, self.sockets.insert((id, socket)));
+        self.flows.insert(id, Flow { index: self.sockets.insert((id, socket)), refuses_quic });
         Ok(())
     }
 
     pub(super) fn close_flow(&mut self, id: ConnectionId) {
-        self.indexes.remove(&id).map(|index| self.sockets.remove(index));
+        self.flows.remove(&id).map(|flow| self.sockets.remove(flow.index));
     }
 
     pub(super) fn relay_datagram(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         id: ConnectionId,
         data: &[u8],
         connector: &mut Connector,
     ) {
-        if let Some(&index) = self.indexes.get(&id)
-            && self.check_port(context.now(), connector).is_ok()
-        {
+        let Some(&Flow { index, refuses_quic }) = self.flows.get(&id) else { return };
+        if refuses_quic && let Err(error) = splice_http::refuse_quic_handshake(data) {
+            tracing::info!(connection = %id, "closing the UDP flow: {error}");
+            context.close_connection(id, 0);
+        } else if self.check_port(context.now(), connector).is_ok() {
             // A failure is the loss of one datagram.
             let _ = self.sockets[index].1.send(data);
         }

@@ -34,7 +34,8 @@ impl Forwarder {
             Some((UdpRelay::Namespace(flows), _)) => flows.open_flow(id, client, address.port()),
             Some((UdpRelay::Host(flows), server)) => {
                 has_descriptors?;
-                flows.open_flow(context, id, client, &mut server.connector)?;
+                let refuses_quic = self.arguments.must_refuse_encryption(client);
+                flows.open_flow(context, id, client, refuses_quic, &mut server.connector)?;
             }
             None => {}
         }
