@@ -36,7 +36,7 @@ use crate::{
 /// The agent reports that it is not ready after this long without a watch event.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 const UNRESTORED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Descriptors kept for control connections and launches. Each instance takes four more.
+/// Descriptors kept for control connections and launches. Each instance takes five more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
 /// Runs the agent until `shutdown`, or an error.
@@ -55,6 +55,8 @@ pub(crate) async fn run(
     };
     crate::shutdown::remove_marker(&directory);
     client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
+    crate::relay::spawn_relay(client.clone(), directory.clone())
+        .context("cannot start the relay")?;
     let host = Arc::new(Host {
         origin: read_origin(&config).context("cannot identify the machine and data_directory")?,
         addresses: AddressManager::open(config.interface.as_deref())?,
@@ -147,7 +149,7 @@ fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
 
 async fn register_host(client: &ControlClient, config: &Config, origin: AgentOrigin) -> Result<()> {
     let capacity =
-        splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 4;
+        splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 5;
     let max_instances = config.max_instances.or(capacity.try_into().ok());
     let failure_domain = config.failure_domain.clone().or_else(|| splice_node::read_boot_id().ok());
     let registration =

@@ -67,6 +67,10 @@ impl DataDirectory {
         self.0.join("programs")
     }
 
+    pub fn get_relay_socket_path(&self) -> PathBuf {
+        self.0.join("relay.sock")
+    }
+
     pub fn revocations_path(&self) -> PathBuf {
         self.0.join("revocations.json")
     }

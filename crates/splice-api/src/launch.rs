@@ -46,7 +46,21 @@ pub struct LaunchFile {
     pub ca_certificate_pem: String,
     pub certificate_chain_pem: String,
     pub private_key_pem: String,
+    /// Absent without an agent, or with one of release 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay: Option<RelayAccess>,
 }
+
+/// How an instance reaches control through its agent.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayAccess {
+    pub socket_path: String,
+    pub token: RelayToken,
+}
+
+/// A random secret that identifies an instance to its agent. All instances can open the socket.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayToken(pub [u8; 16]);
 
 /// The part of a [`LaunchFile`] that can change while its instance runs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,11 +11,11 @@ use hyper_util::{
     rt::{TokioExecutor, TokioTimer},
 };
 use parking_lot::Mutex;
-use splice_api::Announcement;
+use splice_api::{Announcement, RelayAccess};
 use splice_identity::{CONTROL_SERVER_NAME, Credentials, Identity};
 use tokio::sync::watch;
 
-use crate::{Error, Request, addresses::AddressBook, failover::Nodes};
+use crate::{Error, Request, addresses::AddressBook, failover::Nodes, relay::RelayLink};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Allows one retransmission of the SYN.
@@ -28,6 +28,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const INSTANCE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets a heartbeat try several nodes within the 3 s after which its sender counts as silent.
 const HEARTBEAT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// One call's stream may buffer this much, and the connection has room for all of them. So an
+/// instance that does not read delays no other.
+const STREAM_WINDOW_BYTES: u32 = 64 << 10;
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 type ConnectionPool = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 
@@ -35,12 +39,19 @@ type ConnectionPool = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 struct KeyedPool {
     key_id: Option<String>,
     connect_timeout: Duration,
+    /// All calls to a node share one HTTP/2 connection.
+    is_multiplexed: bool,
     connections: Option<ConnectionPool>,
 }
 
 impl KeyedPool {
-    fn new(connect_timeout: Duration) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Self { key_id: None, connect_timeout, connections: None }))
+    fn new(connect_timeout: Duration, is_multiplexed: bool) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self {
+            key_id: None,
+            connect_timeout,
+            is_multiplexed,
+            connections: None,
+        }))
     }
 }
 
@@ -48,7 +59,8 @@ impl KeyedPool {
 #[derive(Clone)]
 pub struct ControlClient {
     pool: Arc<Mutex<KeyedPool>>,
-    credentials: Option<Credentials>,
+    pub(crate) credentials: Option<Credentials>,
+    pub(crate) relay: Option<Arc<RelayLink>>,
     tls_config: Arc<rustls::ClientConfig>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) timeout: Duration,
@@ -86,6 +98,34 @@ impl ControlClient {
         Ok(Self { nodes: self.nodes.clone(), ..Self::new_anonymous(Vec::new(), ca_pem)? })
     }
 
+    /// Makes an instance's calls travel through its agent while that answers.
+    #[must_use]
+    pub fn with_relay(self, access: Option<RelayAccess>) -> Self {
+        let relay = match self.credentials.as_ref().map(Credentials::identity) {
+            Some(Identity::Instance { instance_id, .. }) => {
+                access.map(|access| RelayLink::new(access, *instance_id))
+            }
+            _ => None,
+        };
+        Self { relay, ..self }
+    }
+
+    /// Returns a clone with one HTTP/2 connection of its own to each node.
+    pub(crate) fn with_multiplexing(&self) -> Self {
+        Self { pool: KeyedPool::new(self.pool.lock().connect_timeout, true), ..self.clone() }
+    }
+
+    /// Returns `None` if `request` must take a connection of this client.
+    pub(crate) async fn send_through_relay(
+        &self,
+        request: &hyper::Request<Full<Bytes>>,
+    ) -> Option<hyper::Response<hyper::body::Incoming>> {
+        let (relay, issuer_id) = (self.relay.as_ref()?, self.credentials.as_ref()?.get_issuer_id());
+        let has_long_timeouts = self.pool.lock().connect_timeout == LONG_TIMEOUT;
+        // Boxed, because most clients have no relay.
+        Box::pin(relay.send_request(request.clone(), &issuer_id, has_long_timeouts)).await
+    }
+
     /// Returns a clone whose calls time out after `timeout` instead of 10 s.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
@@ -98,7 +138,7 @@ impl ControlClient {
     /// Use it beside such calls: on its own it is slow to notice that a node is reachable again.
     #[must_use]
     pub fn with_long_timeouts(&self) -> Self {
-        Self { pool: KeyedPool::new(LONG_TIMEOUT), timeout: LONG_TIMEOUT, ..self.clone() }
+        Self { pool: KeyedPool::new(LONG_TIMEOUT, false), timeout: LONG_TIMEOUT, ..self.clone() }
     }
 
     /// Returns a clone that calls only the nodes at `addresses`.
@@ -157,8 +197,9 @@ impl ControlClient {
         if pool.key_id != key_id {
             (pool.key_id, pool.connections) = (key_id, None);
         }
-        let timeout = pool.connect_timeout;
-        pool.connections.get_or_insert_with(|| create_pool(&self.tls_config, timeout)).clone()
+        let KeyedPool { connect_timeout, is_multiplexed, .. } = *pool;
+        let create = || create_pool(&self.tls_config, connect_timeout, is_multiplexed);
+        pool.connections.get_or_insert_with(create).clone()
     }
 
     fn with_tls_config(
@@ -167,8 +208,9 @@ impl ControlClient {
         max_retry_interval: Duration,
     ) -> Self {
         Self {
-            pool: KeyedPool::new(CONNECT_TIMEOUT),
+            pool: KeyedPool::new(CONNECT_TIMEOUT, false),
             credentials: None,
+            relay: None,
             tls_config: Arc::new(tls_config),
             nodes: Arc::new(Nodes::new(
                 watch::Sender::new(AddressBook::new(addresses)),
@@ -180,18 +222,33 @@ impl ControlClient {
     }
 }
 
-fn create_pool(tls_config: &rustls::ClientConfig, connect_timeout: Duration) -> ConnectionPool {
+fn create_pool(
+    tls_config: &rustls::ClientConfig,
+    connect_timeout: Duration,
+    is_multiplexed: bool,
+) -> ConnectionPool {
     let mut tcp_connector = HttpConnector::new();
     tcp_connector.enforce_http(false);
     tcp_connector.set_nodelay(true);
     tcp_connector.set_connect_timeout(Some(connect_timeout));
     let server_name = CONTROL_SERVER_NAME.try_into().expect("the constant is a DNS name");
-    let connector = HttpsConnectorBuilder::new()
+    let builder = HttpsConnectorBuilder::new()
         .with_tls_config(tls_config.clone())
         .https_only()
-        .with_server_name_resolver(FixedServerNameResolver::new(server_name))
-        .enable_http1()
-        .wrap_connector(tcp_connector);
+        .with_server_name_resolver(FixedServerNameResolver::new(server_name));
+    if is_multiplexed {
+        // This ends a connection in a partition, before TCP's backoff grows. A timeout of pings
+        // would also end those of an overloaded node, and add their handshakes to its load.
+        tcp_connector.set_tcp_user_timeout(Some(connect_timeout));
+        return Client::builder(TokioExecutor::new())
+            .http2_only(true)
+            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            // The pool counts a connection with only watches as idle.
+            .pool_idle_timeout(None)
+            .build(builder.enable_http2().wrap_connector(tcp_connector));
+    }
+    let connector = builder.enable_http1().wrap_connector(tcp_connector);
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)

@@ -19,7 +19,15 @@ impl ControlClient {
         let request = RenewalRequest { csr_pem: credentials.create_renewal_request()? };
         let response: RenewalResponse =
             self.post(path::CERTIFICATE_RENEWAL).json(&request).send().await?;
-        Ok(credentials.replace_certificate(&response.certificate_chain_pem)?)
+        let previous_issuer_id = credentials.get_issuer_id();
+        credentials.replace_certificate(&response.certificate_chain_pem)?;
+        // Control knows a relayed instance's issuer from the opening of its watch.
+        if let Some(relay) = &self.relay
+            && credentials.get_issuer_id() != previous_issuer_id
+        {
+            relay.close_connection().await;
+        }
+        Ok(())
     }
 
     /// Renews the certificate of `credentials` when that is due or the cluster's issuer changes.

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
-    Method, StatusCode,
+    Method, Response, StatusCode,
     body::Incoming,
     header::{CONTENT_TYPE, DATE, USER_AGENT},
 };
@@ -126,7 +126,7 @@ impl<'a> Request<'a> {
     /// long one, which passes a delayed path.
     pub(crate) async fn read_until_served<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
-        read_body: fn(Incoming) -> F,
+        read_body: fn(Response<Incoming>) -> F,
     ) -> Result<(SocketAddr, T), Error> {
         let repeat_with_long_timeouts = async {
             sleep(self.timeout.saturating_add(self.wait)).await;
@@ -142,7 +142,7 @@ impl<'a> Request<'a> {
 
     async fn repeat_after_timeouts<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
-        read_body: fn(Incoming) -> F,
+        read_body: fn(Response<Incoming>) -> F,
     ) -> Result<(SocketAddr, T), Error> {
         let mut timeout_count = 0_u64;
         loop {
@@ -160,7 +160,7 @@ impl<'a> Request<'a> {
     /// Returns the index of the node that served the call, and what `read_body` made of its body.
     async fn send_and_read<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
-        read_body: fn(Incoming) -> F,
+        read_body: fn(Response<Incoming>) -> F,
     ) -> Result<(SocketAddr, T), Error> {
         if let Some(error) = &self.encoding_error {
             return Err(Error::Encoding(error.clone()));
@@ -170,7 +170,16 @@ impl<'a> Request<'a> {
         self.client.nodes.run_with_failover(HEDGE_DELAY + self.wait, timeout, attempt).await
     }
 
-    async fn send_to_node(&self, address: SocketAddr) -> Result<Incoming, ApiError> {
+    /// Makes one attempt. Returns `None` unless it succeeds through the agent's relay.
+    pub(crate) async fn send_through_relay(
+        &self,
+        address: SocketAddr,
+    ) -> Option<Response<Incoming>> {
+        let response = self.client.send_through_relay(&self.build_request(address).ok()?).await?;
+        response.status().is_success().then_some(response)
+    }
+
+    fn build_request(&self, address: SocketAddr) -> Result<hyper::Request<Full<Bytes>>, ApiError> {
         let uri = format!("https://{address}{}", self.path_and_query);
         let mut builder = hyper::Request::builder()
             .method(&self.method)
@@ -185,27 +194,30 @@ impl<'a> Request<'a> {
         if let Some(date) = self.date {
             builder = builder.header(DATE, httpdate::fmt_http_date(date));
         }
-        let request = builder.body(Full::new(self.body.clone())).map_err(|error| {
-            ApiError::new(ErrorCode::InvalidRequest, format!("{uri:?}: {error}"))
-        })?;
-        let response = self
-            .client
-            .get_connection_pool()
-            .request(request)
-            .await
-            .map_err(|error| convert_transport_error(&error))?;
+        builder
+            .body(Full::new(self.body.clone()))
+            .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, format!("{uri:?}: {error}")))
+    }
+
+    async fn send_to_node(&self, address: SocketAddr) -> Result<Response<Incoming>, ApiError> {
+        let request = self.build_request(address)?;
+        let response = match self.client.send_through_relay(&request).await {
+            Some(response) => response,
+            None => (self.client.get_connection_pool().request(request).await)
+                .map_err(|error| convert_transport_error(&error))?,
+        };
         if let Some(Ok(list)) = response.headers().get(MEMBERS_HEADER).map(|it| it.to_str()) {
             self.client.learn_members(address, list.split(',').flat_map(str::parse).collect());
         }
         match response.status() {
-            status if status.is_success() => Ok(response.into_body()),
-            status => Err(decode_error(status, &collect_body(response.into_body()).await?)),
+            status if status.is_success() => Ok(response),
+            status => Err(decode_error(status, &collect_body(response).await?)),
         }
     }
 }
 
-async fn collect_body(body: Incoming) -> Result<Bytes, ApiError> {
-    let collected = Limited::new(body, MAX_RESPONSE_BYTES).collect().await;
+async fn collect_body(response: Response<Incoming>) -> Result<Bytes, ApiError> {
+    let collected = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
     Ok(collected.map_err(|error| convert_transport_error(&*error))?.to_bytes())
 }
 

@@ -1,10 +1,11 @@
 //! Watch streams that resume on another node.
 
-use std::{future::ready, io, net::SocketAddr, time::Duration};
+use std::{future::ready, io, net::SocketAddr, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::BoxStream};
 use http_body_util::BodyExt;
+use hyper::{Response, Version, body::Incoming};
 use serde::de::DeserializeOwned;
 use splice_api::{AnnouncementEvent, WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery};
 use tokio::{
@@ -26,6 +27,8 @@ const GATEWAY_SILENCE_TIMEOUT: Duration =
 /// The time in which a healthy node delivers the effect of an urgent report.
 const URGENT_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often an instance with a direct stream tries to return to its agent's relay.
+const RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const QUEUE_CAPACITY: usize = 16;
 
 type Item<View> = Result<WatchEvent<View>, Error>;
@@ -84,6 +87,7 @@ struct Stream {
     lines: FramedRead<StreamReader<BoxStream<'static, io::Result<Bytes>>, Bytes>, LinesCodec>,
     /// A node that sends nothing for this long is paused, unreachable or behind a delayed path.
     silence_timeout: Duration,
+    is_relayed: bool,
 }
 
 impl<View: DeserializeOwned> Watcher<View> {
@@ -108,11 +112,25 @@ impl<View: DeserializeOwned> Watcher<View> {
     /// Forwards the events of `stream` until it ends, or until it is silent and a replacement has
     /// opened. A delayed stream resumes before any replacement can open, so it is kept.
     async fn forward_events(&mut self, stream: &mut Stream) -> Option<Stream> {
+        let is_direct = self.client.relay.is_some() && !stream.is_relayed;
+        let draw_delay = || sleep(RELAY_RETRY_INTERVAL.mul_f64(rand::random_range(0.5..1.5)));
+        let mut relay_timer = pin!(draw_delay());
         let (reason, replacement) = loop {
+            let address = stream.address;
+            let return_to_relay = async {
+                relay_timer.as_mut().await;
+                relay_timer.set(draw_delay());
+                let request = self.client.get(self.path).query(&self.query);
+                let response = Box::pin(request.send_through_relay(address)).await?;
+                Some(Stream::new(&self.client, self.path, address, response))
+            };
             let line = tokio::select! {
                 biased;
                 line = stream.read_line_before_silence() => line,
                 () = wait_after_report(&mut self.urgent_reports) => None,
+                Some(relayed) = return_to_relay, if is_direct => {
+                    break ("the agent relays it again".to_owned(), Some(relayed));
+                }
             };
             let line = match line {
                 Some(line) => line,
@@ -164,6 +182,28 @@ impl<View: DeserializeOwned> Watcher<View> {
 }
 
 impl Stream {
+    fn new(
+        client: &ControlClient,
+        path: &str,
+        address: SocketAddr,
+        response: Response<Incoming>,
+    ) -> Self {
+        let is_relayed = response.version() == Version::HTTP_2;
+        let body = response.into_body().map_err(io::Error::other);
+        let reader = StreamReader::new(body.into_data_stream().boxed());
+        // The jitter keeps a brief stall of one node from sending all its watchers away at once.
+        let jitter = client.nodes.gate.max_interval().mul_f64(rand::random());
+        Self {
+            address,
+            lines: FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES)),
+            silence_timeout: match path {
+                splice_api::path::GATEWAY_WATCH => GATEWAY_SILENCE_TIMEOUT,
+                _ => SILENCE_TIMEOUT + jitter,
+            },
+            is_relayed,
+        }
+    }
+
     /// Returns the next line, or why the stream ended. It is cancel safe.
     async fn read_line(&mut self) -> Result<String, String> {
         let line = self.lines.next().await.ok_or("the node ended the stream")?;
@@ -194,16 +234,6 @@ async fn open_stream(
 ) -> Result<Stream, Error> {
     let request = client.get(path).query(query).timeout(OPEN_TIMEOUT);
     // Boxed, because a watch spends nearly all its time without this large future.
-    let (address, body) = Box::pin(request.read_until_served(|body| ready(Ok(body)))).await?;
-    let reader = StreamReader::new(body.map_err(io::Error::other).into_data_stream().boxed());
-    // The jitter keeps a brief stall of one node from sending all its watchers away at once.
-    let jitter = client.nodes.gate.max_interval().mul_f64(rand::random());
-    Ok(Stream {
-        address,
-        lines: FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES)),
-        silence_timeout: match path {
-            splice_api::path::GATEWAY_WATCH => GATEWAY_SILENCE_TIMEOUT,
-            _ => SILENCE_TIMEOUT + jitter,
-        },
-    })
+    let (address, response) = Box::pin(request.read_until_served(|it| ready(Ok(it)))).await?;
+    Ok(Stream::new(client, path, address, response))
 }

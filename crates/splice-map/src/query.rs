@@ -167,6 +167,12 @@ impl RouteMap {
         self.index.instances.get(&instance_id).copied()
     }
 
+    /// Returns the service of `instance_id`, if the agent of `host` runs that instance.
+    pub fn get_hosted_service(&self, host: &str, instance_id: InstanceId) -> Option<ServiceId> {
+        let (service, instance) = self.find_instance(instance_id)?;
+        (service.has_agent() && instance.host == host).then(|| service.id())
+    }
+
     pub(crate) fn describe_move(&self, status: &Move) -> Move {
         let waiting_for = status.waiting_for.clone().or_else(|| self.describe_move_wait(status));
         Move { waiting_for, ..status.clone() }

@@ -37,6 +37,7 @@ mod nodes;
 mod peer;
 mod redaction;
 mod registry;
+mod relay;
 mod rollouts;
 mod services;
 mod templates;

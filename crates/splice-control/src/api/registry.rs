@@ -73,6 +73,10 @@ impl Registry {
             let method = request.method().to_string();
             let needs_redaction = caller.needs_redaction();
             let result = async {
+                let caller = match super::relay::RelayClaim::decode(&request)? {
+                    Some(claim) => claim.verify(&node, &caller).await?,
+                    None => caller,
+                };
                 let (call, body) = Call::decode(node.clone(), caller, access, request).await?;
                 let header = AppendHeaders(Reply::MEDIA_TYPE.map(|value| (CONTENT_TYPE, value)));
                 Ok((header, handler(call, body).await?.into_body()).into_response())

@@ -6,6 +6,7 @@ mod fixture;
 mod linearizability;
 mod memory;
 mod recovery;
+mod relay;
 mod revocation;
 mod watch;
 

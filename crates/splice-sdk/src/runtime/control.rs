@@ -69,7 +69,8 @@ impl Control {
             &file.private_key_pem,
         )
         .map_err(|error| RunError::Launch(format!("invalid instance credentials: {error}")))?;
-        let client = ControlClient::new(file.control_addresses.clone(), &credentials);
+        let client = ControlClient::new(file.control_addresses.clone(), &credentials)
+            .with_relay(file.relay.clone());
         let reporter = client.spawn_instance_reporter();
         let (event_sender, events) = mpsc::channel();
         runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));

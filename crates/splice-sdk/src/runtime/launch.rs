@@ -143,6 +143,7 @@ async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, 
         ca_certificate_pem: endpoints.current.ca_certificate_pem.clone(),
         certificate_chain_pem,
         private_key_pem,
+        relay: None,
     };
     Ok(Startup { file, endpoints, listener, has_agent: false, finish_file: None, is_terminated })
 }

@@ -1,0 +1,116 @@
+//! Instances' calls through an agent's relay.
+
+use std::time::Duration;
+
+use serde_json::json;
+use splice_api::{
+    AgentView, ErrorCode, InstanceReport, RelayAccess, RelayToken, Service, WatchEvent, path,
+};
+use splice_client::{ControlClient, Error, bind_relay_socket, serve_relay};
+use splice_identity::Authority;
+use splice_proto::id::InstanceId;
+use tempfile::TempDir;
+
+use crate::fixture::{Cluster, create_service, get_error_code, issue_credentials, wait_until};
+
+const TOKEN: RelayToken = RelayToken([7; 16]);
+/// Only calls that must never succeed have this timeout.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns the id of the first instance of a new service on the host of `agent`.
+async fn launch_instance(cluster: &Cluster, agent: &ControlClient) -> InstanceId {
+    let registration = json!({ "pool": "127.0.0.1:7000-7099" });
+    agent.post(path::AGENT_REGISTER).json(&registration).send_for_bytes().await.unwrap();
+    let heartbeats = agent.clone();
+    tokio::spawn(async move {
+        loop {
+            let _ = heartbeats.post(path::AGENT_HEARTBEAT).json(&json!({})).send_for_bytes().await;
+            tokio::time::sleep(splice_api::HEARTBEAT_INTERVAL).await;
+        }
+    });
+    let mut watch = agent.watch::<AgentView>(path::AGENT_WATCH);
+    create_service(&cluster.operator, "relayed").await.unwrap();
+    loop {
+        if let WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. } =
+            watch.next_event().await.unwrap()
+            && let [instance] = &view.instances[..]
+        {
+            return instance.instance_id;
+        }
+    }
+}
+
+fn spawn_relay(agent: ControlClient) -> (TempDir, RelayAccess) {
+    let directory = tempfile::tempdir().unwrap();
+    // The path exceeds the length of a socket's address.
+    let path = directory.path().join("d".repeat(120)).join("relay.sock");
+    std::fs::create_dir(path.parent().unwrap()).unwrap();
+    tokio::spawn(serve_relay(bind_relay_socket(&path).unwrap(), agent, |_| Some(TOKEN)));
+    (directory, RelayAccess { socket_path: path.display().to_string(), token: TOKEN })
+}
+
+/// Control refuses this client's own certificate, so only a relayed call can succeed.
+fn create_foreign_instance(
+    cluster: &Cluster,
+    id: InstanceId,
+    access: &RelayAccess,
+) -> ControlClient {
+    let root = Authority::create_root("other").unwrap();
+    let credentials = issue_credentials(&root, &format!("instance/{id}/{id}"), &cluster.root);
+    ControlClient::new(cluster.operator.addresses(), &credentials).with_relay(Some(access.clone()))
+}
+
+async fn has_holder(cluster: &Cluster) -> bool {
+    let request = cluster.operator.get(path::fill_parameter(path::SERVICE, "relayed"));
+    request.send::<Service>().await.unwrap().holder.is_some()
+}
+
+async fn report_ready(client: &ControlClient) -> Result<(), Error> {
+    let request = client.post(path::INSTANCE_REPORTS).json(&[InstanceReport::Ready { pid: 1 }]);
+    request.send_for_bytes().await.map(drop)
+}
+
+#[tokio::test]
+async fn relay_speaks_only_for_an_instance_of_its_host_that_has_the_token() {
+    let cluster = Cluster::start(1).await;
+    let agent = cluster.create_client("agent/host");
+    let instance_id = launch_instance(&cluster, &agent).await;
+    let (_directory, access) = spawn_relay(agent);
+    let (_other_directory, other_access) = spawn_relay(cluster.create_client("agent/other"));
+    let (_gateway_directory, gateway_access) = spawn_relay(cluster.create_client("gateway/host"));
+    let wrong_token = RelayAccess { token: RelayToken([8; 16]), ..access.clone() };
+    for access in [&other_access, &gateway_access, &wrong_token] {
+        let client = create_foreign_instance(&cluster, instance_id, access);
+        let result = report_ready(&client.with_timeout(REFUSAL_TIMEOUT)).await;
+        assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    }
+    assert!(!has_holder(&cluster).await);
+
+    let client = create_foreign_instance(&cluster, instance_id, &access);
+    wait_until("a relayed report", async || report_ready(&client).await.is_ok()).await;
+    assert!(has_holder(&cluster).await);
+}
+
+#[tokio::test]
+async fn instance_calls_directly_if_the_relay_is_absent_hung_or_refused() {
+    let cluster = Cluster::start(1).await;
+    let instance_id = launch_instance(&cluster, &cluster.create_client("agent/host")).await;
+    let (directory, refused) = spawn_relay(cluster.create_client("agent/other"));
+    let foreign_root = Authority::create_root("other").unwrap();
+    let distrusting_agent = issue_credentials(&foreign_root, "agent/host", &foreign_root);
+    let (_directory, distrusting) =
+        spawn_relay(ControlClient::new(cluster.operator.addresses(), &distrusting_agent));
+    let [absent, hung] = ["absent", "hung"].map(|name| RelayAccess {
+        socket_path: directory.path().join(name).display().to_string(),
+        token: TOKEN,
+    });
+    let _listener = bind_relay_socket(hung.socket_path.as_ref()).unwrap();
+    for access in [absent, hung, refused, distrusting] {
+        let client = cluster.create_client(&format!("instance/{instance_id}/{instance_id}"));
+        let client = client.with_relay(Some(access));
+        report_ready(&client).await.unwrap();
+        let request = client.post(path::AGENT_HEARTBEAT).json(&json!({}));
+        assert_eq!(get_error_code(request.send_for_bytes().await), ErrorCode::Forbidden);
+    }
+    assert!(has_holder(&cluster).await);
+}
