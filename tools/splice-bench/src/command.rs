@@ -15,6 +15,7 @@ use crate::{
     baseline::{BaselineArguments, run_baselines},
     capacity::{CapacityArguments, run_capacity},
     cluster::ClusterArguments,
+    control::{ControlArguments, run_control},
     demo,
     driver::{RunKind, Steering},
     fleet::{
@@ -57,6 +58,8 @@ pub enum BenchCommand {
     Matches(MatchesArguments),
     /// Measure new connections on one gateway worker, at a steady rate and in a reconnect wave.
     Wave(WaveArguments),
+    /// Measure three control nodes under a simulated fleet: moves, an election and the loss of a zone.
+    Control(ControlArguments),
     #[command(flatten)]
     Role(RoleCommand),
 }
@@ -149,6 +152,9 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Wave(arguments) => arguments
             .work
             .run_task(|directory| run_until_interrupted(run_wave(&arguments, directory))),
+        BenchCommand::Control(arguments) => arguments
+            .work
+            .run_task(|directory| run_until_interrupted(run_control(&arguments, directory))),
         BenchCommand::Role(command) => run_role(command),
     }
 }

@@ -18,6 +18,7 @@ mod binaries;
 mod capacity;
 mod client;
 mod cluster;
+mod control;
 mod coordinator;
 mod demo;
 mod driver;

@@ -48,6 +48,9 @@ pub enum RoleCommand {
     /// Runs one client process of `bench wave`.
     #[command(hide = true)]
     WaveClients { load: String },
+    /// Simulates some hosts and gateways of `bench control`.
+    #[command(hide = true)]
+    ControlWorker { plan: String, index: usize },
     /// Runs one gateway of the redial baseline.
     #[command(hide = true)]
     BaselineRelay {
@@ -84,6 +87,7 @@ pub fn run_role(command: RoleCommand) -> Result<()> {
         }
         RoleCommand::MatchService => Ok(splice_sdk::run(EchoService { is_match: true })?),
         RoleCommand::WaveService => Ok(splice_sdk::run(EchoService { is_match: false })?),
+        RoleCommand::ControlWorker { plan, index } => crate::control::run_worker(&plan, index),
         RoleCommand::WaveClients { load } => crate::wave::run_clients(&load),
         RoleCommand::Client { coordinator, min_turn_us } => {
             crate::client::run_client(coordinator, std::time::Duration::from_micros(min_turn_us))
