@@ -47,7 +47,8 @@ pub(crate) async fn run(
     config: Config,
     credentials: Credentials,
 ) -> Result<()> {
-    let client = ControlClient::new(config.control_addresses.resolve()?, &credentials);
+    let client =
+        ControlClient::new(config.control_addresses.resolve()?, &credentials).with_multiplexing();
     let directory = DataDirectory::create(&config.data_directory)?;
     let _lock = tokio::select! {
         lock = directory.lock() => lock?,

@@ -1,64 +1,34 @@
-//! The client and its connection pool.
+//! The client.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::Method;
-use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
-};
-use parking_lot::Mutex;
 use splice_api::{Announcement, RelayAccess};
-use splice_identity::{CONTROL_SERVER_NAME, Credentials, Identity};
+use splice_identity::{Credentials, Identity, NODE_MARKER};
 use tokio::sync::watch;
 
-use crate::{Error, Request, addresses::AddressBook, failover::Nodes, relay::RelayLink};
+use crate::{
+    Error, Request,
+    addresses::AddressBook,
+    failover::Nodes,
+    pool::{ConnectionPool, KeyedPool, LONG_TIMEOUT, PoolOptions},
+    relay::RelayLink,
+};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Allows one retransmission of the SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A call on a new connection takes three round trips.
-const LONG_TIMEOUT: Duration = Duration::from_secs(90);
-/// Short, so that an instance at rest costs a control node only its watch stream.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// In an outage, 4,000 instances together make 2,000 attempts a second.
 const INSTANCE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets a heartbeat try several nodes within the 3 s after which its sender counts as silent.
 const HEARTBEAT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// One call's stream may buffer this much, and the connection has room for all of them. So an
-/// instance that does not read delays no other.
-const STREAM_WINDOW_BYTES: u32 = 64 << 10;
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-
-type ConnectionPool = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
-
-/// The connections that were authenticated with one key.
-struct KeyedPool {
-    key_id: Option<String>,
-    connect_timeout: Duration,
-    /// All calls to a node share one HTTP/2 connection.
-    is_multiplexed: bool,
-    connections: Option<ConnectionPool>,
-}
-
-impl KeyedPool {
-    fn new(connect_timeout: Duration, is_multiplexed: bool) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Self {
-            key_id: None,
-            connect_timeout,
-            is_multiplexed,
-            connections: None,
-        }))
-    }
-}
 
 /// A handle to a cluster's control nodes. Clones share connections and the choice of node.
 #[derive(Clone)]
 pub struct ControlClient {
-    pool: Arc<Mutex<KeyedPool>>,
+    pool: Arc<KeyedPool>,
+    /// A multiplexed client has only one pool for long timeouts.
+    shared_long_pool: Option<Arc<KeyedPool>>,
     pub(crate) credentials: Option<Credentials>,
     pub(crate) relay: Option<Arc<RelayLink>>,
     tls_config: Arc<rustls::ClientConfig>,
@@ -78,7 +48,10 @@ impl ControlClient {
             _ => Duration::ZERO,
         };
         let tls_config = credentials.build_control_client_config();
+        let is_instance = matches!(credentials.identity(), Identity::Instance { .. });
+        let marker = (!is_instance).then_some(NODE_MARKER);
         Self {
+            pool: KeyedPool::new(PoolOptions { marker, ..PoolOptions::default() }),
             credentials: Some(credentials.clone()),
             ..Self::with_tls_config(addresses, tls_config, max_retry_interval)
         }
@@ -110,9 +83,19 @@ impl ControlClient {
         Self { relay, ..self }
     }
 
-    /// Returns a clone with one HTTP/2 connection of its own to each node.
-    pub(crate) fn with_multiplexing(&self) -> Self {
-        Self { pool: KeyedPool::new(self.pool.lock().connect_timeout, true), ..self.clone() }
+    /// Returns an agent's client whose calls share one HTTP/2 connection to each node. A call that
+    /// times out then closes no connection, so an overloaded node gets no further handshakes.
+    #[must_use]
+    pub fn with_multiplexing(&self) -> Self {
+        self.with_shared_connections(NODE_MARKER)
+    }
+
+    /// Returns a clone with HTTP/2 connections of its own, which offer `marker`.
+    pub(crate) fn with_shared_connections(&self, marker: &'static [u8]) -> Self {
+        let options =
+            PoolOptions { marker: Some(marker), is_multiplexed: true, has_long_timeouts: false };
+        let long_pool = KeyedPool::new(PoolOptions { has_long_timeouts: true, ..options });
+        Self { pool: KeyedPool::new(options), shared_long_pool: Some(long_pool), ..self.clone() }
     }
 
     /// Returns `None` if `request` must take a connection of this client.
@@ -121,7 +104,7 @@ impl ControlClient {
         request: &hyper::Request<Full<Bytes>>,
     ) -> Option<hyper::Response<hyper::body::Incoming>> {
         let (relay, issuer_id) = (self.relay.as_ref()?, self.credentials.as_ref()?.get_issuer_id());
-        let has_long_timeouts = self.pool.lock().connect_timeout == LONG_TIMEOUT;
+        let has_long_timeouts = self.pool.options.has_long_timeouts;
         // Boxed, because most clients have no relay.
         Box::pin(relay.send_request(request.clone(), &issuer_id, has_long_timeouts)).await
     }
@@ -138,7 +121,9 @@ impl ControlClient {
     /// Use it beside such calls: on its own it is slow to notice that a node is reachable again.
     #[must_use]
     pub fn with_long_timeouts(&self) -> Self {
-        Self { pool: KeyedPool::new(LONG_TIMEOUT, false), timeout: LONG_TIMEOUT, ..self.clone() }
+        let options = PoolOptions { has_long_timeouts: true, ..self.pool.options };
+        let pool = self.shared_long_pool.clone().unwrap_or_else(|| KeyedPool::new(options));
+        Self { pool, timeout: LONG_TIMEOUT, ..self.clone() }
     }
 
     /// Returns a clone that calls only the nodes at `addresses`.
@@ -190,16 +175,9 @@ impl ControlClient {
         Request::new(self, Method::DELETE, path.into())
     }
 
-    /// Drops the connections of a key that a reload has replaced, which may be revoked next.
     pub(crate) fn get_connection_pool(&self) -> ConnectionPool {
-        let mut pool = self.pool.lock();
         let key_id = self.credentials.as_ref().map(|it| it.certificate_info().key_id);
-        if pool.key_id != key_id {
-            (pool.key_id, pool.connections) = (key_id, None);
-        }
-        let KeyedPool { connect_timeout, is_multiplexed, .. } = *pool;
-        let create = || create_pool(&self.tls_config, connect_timeout, is_multiplexed);
-        pool.connections.get_or_insert_with(create).clone()
+        self.pool.get_connections(key_id, &self.tls_config)
     }
 
     fn with_tls_config(
@@ -208,7 +186,8 @@ impl ControlClient {
         max_retry_interval: Duration,
     ) -> Self {
         Self {
-            pool: KeyedPool::new(CONNECT_TIMEOUT, false),
+            pool: KeyedPool::new(PoolOptions::default()),
+            shared_long_pool: None,
             credentials: None,
             relay: None,
             tls_config: Arc::new(tls_config),
@@ -220,37 +199,4 @@ impl ControlClient {
             announcement: watch::Sender::default(),
         }
     }
-}
-
-fn create_pool(
-    tls_config: &rustls::ClientConfig,
-    connect_timeout: Duration,
-    is_multiplexed: bool,
-) -> ConnectionPool {
-    let mut tcp_connector = HttpConnector::new();
-    tcp_connector.enforce_http(false);
-    tcp_connector.set_nodelay(true);
-    tcp_connector.set_connect_timeout(Some(connect_timeout));
-    let server_name = CONTROL_SERVER_NAME.try_into().expect("the constant is a DNS name");
-    let builder = HttpsConnectorBuilder::new()
-        .with_tls_config(tls_config.clone())
-        .https_only()
-        .with_server_name_resolver(FixedServerNameResolver::new(server_name));
-    if is_multiplexed {
-        // This ends a connection in a partition, before TCP's backoff grows. A timeout of pings
-        // would also end those of an overloaded node, and add their handshakes to its load.
-        tcp_connector.set_tcp_user_timeout(Some(connect_timeout));
-        return Client::builder(TokioExecutor::new())
-            .http2_only(true)
-            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            // The pool counts a connection with only watches as idle.
-            .pool_idle_timeout(None)
-            .build(builder.enable_http2().wrap_connector(tcp_connector));
-    }
-    let connector = builder.enable_http1().wrap_connector(tcp_connector);
-    Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE_TIMEOUT)
-        .build(connector)
 }

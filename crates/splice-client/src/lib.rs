@@ -11,6 +11,7 @@ mod client;
 mod config;
 mod error;
 mod failover;
+mod pool;
 mod relay;
 mod renewal;
 mod reporter;

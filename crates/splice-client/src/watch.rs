@@ -26,6 +26,9 @@ const GATEWAY_SILENCE_TIMEOUT: Duration =
     WATCH_KEEPALIVE_INTERVAL.saturating_add(URGENT_SILENCE_TIMEOUT);
 /// The time in which a healthy node delivers the effect of an urgent report.
 const URGENT_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// After this silence of a relayed stream, the instance checks whether its agent is the cause.
+const RELAY_PROBE_DELAY: Duration =
+    WATCH_KEEPALIVE_INTERVAL.saturating_add(Duration::from_millis(250));
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often an instance with a direct stream tries to return to its agent's relay.
 const RELAY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -124,10 +127,16 @@ impl<View: DeserializeOwned> Watcher<View> {
                 let response = Box::pin(request.send_through_relay(address)).await?;
                 Some(Stream::new(&self.client, self.path, address, response))
             };
+            let relay = self.client.relay.as_ref().filter(|_| stream.is_relayed);
+            let probe_agent = async {
+                relay?.close_if_hung(RELAY_PROBE_DELAY).await;
+                Some(())
+            };
             let line = tokio::select! {
                 biased;
                 line = stream.read_line_before_silence() => line,
                 () = wait_after_report(&mut self.urgent_reports) => None,
+                Some(()) = probe_agent => break ("the agent is hung".to_owned(), None),
                 Some(relayed) = return_to_relay, if is_direct => {
                     break ("the agent relays it again".to_owned(), Some(relayed));
                 }

@@ -43,6 +43,16 @@ const EXIT_DELAY: Duration = Duration::from_millis(100);
 /// A runtime that may be dropped in an async context.
 struct BackgroundRuntime(Option<Runtime>);
 
+impl BackgroundRuntime {
+    fn start(name: &str, worker_count: usize) -> std::io::Result<(Self, Handle)> {
+        let mut builder = Builder::new_multi_thread();
+        let runtime =
+            builder.worker_threads(worker_count).thread_name(name).enable_all().build()?;
+        let handle = runtime.handle().clone();
+        Ok((Self(Some(runtime)), handle))
+    }
+}
+
 impl Drop for BackgroundRuntime {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
@@ -74,13 +84,9 @@ pub async fn run_node(
         .with_context(|| format!("cannot bind listen_address {}", config.listen_address))?;
     let peer =
         Peer { name: certificates.node_name.clone(), address: config.get_advertised_address() };
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(RAFT_WORKER_COUNT)
-        .thread_name("raft")
-        .enable_all()
-        .build()?;
-    let raft_runtime = runtime.handle().clone();
-    let _runtime = BackgroundRuntime(Some(runtime));
+    let (_raft_guard, raft_runtime) = BackgroundRuntime::start("raft", RAFT_WORKER_COUNT)?;
+    let (_instance_guard, instance_runtime) =
+        BackgroundRuntime::start("instances", config.get_worker_count())?;
 
     let node = Arc::new(Node {
         connector: Connector::new(
@@ -93,6 +99,7 @@ pub async fn run_node(
         metrics: Metrics::default(),
         feeds: Feeds::default(),
         api_runtime: Handle::current(),
+        instance_runtime,
         raft_runtime,
         readiness: Readiness::default(),
         listed_nodes: Arc::new(ListedNodes::new(&config)),

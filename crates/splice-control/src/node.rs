@@ -30,7 +30,10 @@ pub(crate) struct Node {
     pub connector: Connector,
     pub metrics: Metrics,
     pub feeds: Feeds,
+    /// Runs the scheduler, and serves agents, gateways and operators.
     pub api_runtime: Handle,
+    /// Serves instances and unknown clients, so that a backlog of their calls delays no heartbeat.
+    pub instance_runtime: Handle,
     /// Runs Raft and its connections, so that a backlog of API calls causes no election.
     pub raft_runtime: Handle,
     pub readiness: Readiness,

@@ -1,5 +1,7 @@
 //! Accepts TLS connections, and serves HTTP/1.1 and HTTP/2 on them.
 
+mod admission;
+
 use std::{
     collections::VecDeque,
     io,
@@ -18,7 +20,7 @@ use socket2::{SockRef, TcpKeepalive};
 use splice_identity::{CertificateInfo, compute_issuer_id};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::OwnedSemaphorePermit,
     task::AbortHandle,
     time::{sleep, timeout},
 };
@@ -26,11 +28,12 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::task::AbortOnDropHandle;
 use tower_service::Service;
 
+use self::admission::{Admission, ClientClass, SocketCount};
 use crate::{
     api::{Caller, build_router},
     metrics::GaugeGuard,
     node::Node,
-    raft::transport::{PEER_MARKER, create_socket, list_protocols},
+    raft::transport::{create_socket, list_protocols},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -38,11 +41,6 @@ const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the calls of a closing connection may continue.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the handshake work that is queued ahead of established connections.
-const HANDSHAKES_PER_WORKER: usize = 8;
-/// A connection that waits longer is closed before any cryptography. Its client has tried another
-/// node by then, and handshakes that clients have abandoned would sustain an overload.
-const HANDSHAKE_QUEUE_TIMEOUT: Duration = Duration::from_millis(400);
 /// A slow client's handshake continues after this time without its permit.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
 /// Beyond this many connections without a certificate, handshakes included, the oldest is closed.
@@ -62,9 +60,7 @@ struct Server {
     node: Arc<Node>,
     acceptor: TlsAcceptor,
     router: Router,
-    /// Separate from the clients' permits, so that an election never waits behind clients.
-    peer_handshakes: Arc<Semaphore>,
-    client_handshakes: Arc<Semaphore>,
+    admission: Admission,
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -83,9 +79,7 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
     let server = Arc::new(Server {
         acceptor: TlsAcceptor::from(Arc::new(config)),
         router: build_router(node.clone()),
-        peer_handshakes: Semaphore::new(HANDSHAKES_PER_WORKER).into(),
-        client_handshakes: Semaphore::new(HANDSHAKES_PER_WORKER * node.config.get_worker_count())
-            .into(),
+        admission: Admission::new(node.config.get_worker_count()),
         node,
     });
     let mut anonymous_tasks: VecDeque<AbortHandle> = VecDeque::new();
@@ -93,12 +87,13 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
         let result = listener.accept().await;
         // A handle keeps the memory of its finished task allocated.
         while anonymous_tasks.pop_front_if(|task| task.is_finished()).is_some() {}
+        let result = result.and_then(|(socket, _)| Ok((socket, server.admission.count_socket()?)));
         if result.is_err() || anonymous_tasks.len() >= MAX_ANONYMOUS_CONNECTIONS {
             anonymous_tasks.retain(|task| !task.is_finished());
         }
         match result {
-            Ok((socket, _)) => {
-                let task = tokio::spawn(server.clone().admit_connection(socket));
+            Ok((socket, count)) => {
+                let task = tokio::spawn(server.clone().admit_connection(socket, count));
                 anonymous_tasks.push_back(task.abort_handle());
                 let excess = anonymous_tasks.len().saturating_sub(MAX_ANONYMOUS_CONNECTIONS);
                 anonymous_tasks.drain(..excess).for_each(|task| task.abort());
@@ -114,24 +109,28 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
 }
 
 impl Server {
-    /// Waits for the ClientHello and a permit, then passes a client to the API runtime.
-    async fn admit_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+    /// Waits for the ClientHello and a permit, then passes a client to the runtime of its class.
+    async fn admit_connection(
+        self: Arc<Self>,
+        socket: TcpStream,
+        count: SocketCount,
+    ) -> io::Result<()> {
         let mut hello = [0; 1024];
         let length = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut hello)).await??;
-        let is_peer = hello[..length].windows(PEER_MARKER.len()).any(|bytes| bytes == PEER_MARKER);
-        let permits = if is_peer { &self.peer_handshakes } else { &self.client_handshakes };
-        let Ok(Ok(permit)) =
-            timeout(HANDSHAKE_QUEUE_TIMEOUT, permits.clone().acquire_owned()).await
-        else {
+        let class = ClientClass::from_hello(&hello[..length]);
+        let Some(permit) = self.admission.acquire_permit(class).await else {
             self.node.metrics.shed_connections.inc();
             return Ok(());
         };
-        if is_peer {
-            return self.authenticate_connection(socket, permit).await;
-        }
-        let (runtime, socket) = (self.node.api_runtime.clone(), socket.into_std()?);
-        let serving =
-            async move { self.authenticate_connection(TcpStream::from_std(socket)?, permit).await };
+        let runtime = match class {
+            ClientClass::Peer => return self.authenticate_connection(socket, permit, count).await,
+            ClientClass::Node => self.node.api_runtime.clone(),
+            ClientClass::Relay | ClientClass::Other => self.node.instance_runtime.clone(),
+        };
+        let socket = socket.into_std()?;
+        let serving = async move {
+            self.authenticate_connection(TcpStream::from_std(socket)?, permit, count).await
+        };
         AbortOnDropHandle::new(runtime.spawn(serving)).await?
     }
 
@@ -140,8 +139,9 @@ impl Server {
         &self,
         socket: TcpStream,
         permit: OwnedSemaphorePermit,
+        socket_count: SocketCount,
     ) -> io::Result<()> {
-        let count = GaugeGuard::new(&self.node.metrics.connections);
+        let count = (GaugeGuard::new(&self.node.metrics.connections), socket_count);
         let mut handshake = self.acceptor.accept(socket);
         let early_result = timeout(MAX_PERMIT_DURATION, &mut handshake).await;
         drop(permit);
@@ -188,7 +188,7 @@ async fn serve_http(
     router: Router,
     caller: Caller,
     rotation: impl Future<Output = GaugeGuard>,
-    _count: GaugeGuard,
+    _count: (GaugeGuard, SocketCount),
 ) {
     let lifetime = caller.0.as_ref().map_or(ANONYMOUS_CONNECTION_LIFETIME, |certificate| {
         certificate.expires_at.duration_since(SystemTime::now()).unwrap_or_default()

@@ -22,6 +22,11 @@ use crate::{
 
 /// The DNS name that every control node's certificate carries, and no other certificate does.
 pub const CONTROL_SERVER_NAME: &str = "control.splice.internal";
+/// Offered by ALPN and never selected. It marks the ClientHello of an agent, a gateway or a user,
+/// which an overloaded control node admits before those of instances.
+pub const NODE_MARKER: &[u8] = b"splice-node";
+/// The same for the connection that carries the calls of an agent's instances.
+pub const RELAY_MARKER: &[u8] = b"splice-relay";
 
 /// Prefers AES-128-GCM and X25519, the cheapest per record and per handshake: a storm makes one
 /// handshake for each pair of gateway and service.

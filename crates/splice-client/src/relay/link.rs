@@ -10,9 +10,9 @@ use hyper::{
     client::conn::http2::{Builder, SendRequest},
     header::HeaderValue,
 };
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use socket2::{Domain, SockAddr, Socket, Type};
-use splice_api::{RelayAccess, WATCH_KEEPALIVE_INTERVAL, path::RELAYED_ISSUER_HEADER};
+use splice_api::{RelayAccess, path::RELAYED_ISSUER_HEADER};
 use splice_proto::id::InstanceId;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -26,12 +26,12 @@ use super::{
     ACCEPTED_BYTE, LONG_TIMEOUTS_HEADER, PROBE_PATH, REFUSAL_STATUS, RELAYED_PATHS, with_short_path,
 };
 
-/// An agent that does not answer by itself within this time is hung.
-const AGENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// An agent that does not answer by itself within this many intervals is hung. They are counted, not
+/// timed, so that an instance that was paused or is short of CPU does not blame its agent.
+const AGENT_TIMEOUT_INTERVAL_COUNT: u32 = 10;
+const AGENT_TIMEOUT_INTERVAL: Duration = Duration::from_millis(25);
 /// After this time without a response, the instance checks whether the agent is the cause.
 const PROBE_DELAY: Duration = Duration::from_millis(100);
-/// A watch's keepalives arrive sooner, so a healthy connection carries no pings.
-const PING_INTERVAL: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_add(AGENT_TIMEOUT);
 /// How long calls do not wait for an agent that was hung.
 const HUNG_AGENT_PERIOD: Duration = Duration::from_secs(3);
 
@@ -82,18 +82,28 @@ impl RelayLink {
             headers.insert(LONG_TIMEOUTS_HEADER, HeaderValue::from_static("1"));
         }
         let mut connection = self.get_connection().await?;
-        let mut response = pin!(connection.sender.send_request(request));
         let result = tokio::select! {
             biased;
-            result = &mut response => result,
-            () = connection.wait_for_hang() => {
-                self.state.lock().await.hung_at = Some(Instant::now());
-                connection.executor.0.cancel();
-                return None;
-            }
+            result = connection.sender.send_request(request) => result,
+            () = self.close_if_hung(PROBE_DELAY) => return None,
         };
         let refusals = [REFUSAL_STATUS, StatusCode::UNAUTHORIZED];
         result.ok().filter(|response| !refusals.contains(&response.status()))
+    }
+
+    /// Probes the agent once, after `delay`. It returns only if it has closed the connection.
+    pub async fn close_if_hung(&self, delay: Duration) {
+        sleep(delay).await;
+        let connection = self.state.lock().await.connection.clone();
+        if let Some(Connection { mut sender, executor }) = connection {
+            let probe = Request::get(format!("http://agent{PROBE_PATH}")).body(Full::default());
+            if wait_for_agent(sender.send_request(probe.expect("the URI is valid"))).await.is_none()
+            {
+                self.state.lock().await.hung_at = Some(Instant::now());
+                return executor.0.cancel();
+            }
+        }
+        std::future::pending().await
     }
 
     /// Ends the calls in flight, which makes a watch open again.
@@ -108,10 +118,10 @@ impl RelayLink {
         state.connection.take_if(|it| it.sender.is_closed() || it.executor.0.is_cancelled());
         let is_hung = state.hung_at.is_some_and(|it| it.elapsed() < HUNG_AGENT_PERIOD);
         if state.connection.is_none() && !is_hung {
-            match timeout(AGENT_TIMEOUT, self.open_connection()).await {
-                Ok(Ok(connection)) => state.connection = Some(connection),
-                Ok(Err(error)) => tracing::debug!(%error, "cannot connect to the agent's relay"),
-                Err(_) => state.hung_at = Some(Instant::now()),
+            match wait_for_agent(self.open_connection()).await {
+                Some(Ok(connection)) => state.connection = Some(connection),
+                Some(Err(error)) => tracing::debug!(%error, "cannot connect to the agent's relay"),
+                None => state.hung_at = Some(Instant::now()),
             }
         }
         state.connection.clone()
@@ -130,9 +140,6 @@ impl RelayLink {
         }
         let executor = CancellableExecutor::default();
         let (sender, connection) = Builder::new(executor.clone())
-            .timer(TokioTimer::new())
-            .keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(AGENT_TIMEOUT)
             .handshake(TokioIo::new(stream))
             .await
             .map_err(io::Error::other)?;
@@ -141,14 +148,13 @@ impl RelayLink {
     }
 }
 
-impl Connection {
-    /// Probes the agent once. Pings cover the rest of a long call.
-    async fn wait_for_hang(&self) {
-        sleep(PROBE_DELAY).await;
-        let probe = Request::get(format!("http://agent{PROBE_PATH}")).body(Full::default());
-        let response = self.sender.clone().send_request(probe.expect("the URI is valid"));
-        if timeout(AGENT_TIMEOUT, response).await.is_ok() {
-            std::future::pending().await
+/// Returns `None` if the agent is hung.
+async fn wait_for_agent<T>(answer: impl Future<Output = T>) -> Option<T> {
+    let mut answer = pin!(answer);
+    for _ in 0..AGENT_TIMEOUT_INTERVAL_COUNT {
+        if let Ok(output) = timeout(AGENT_TIMEOUT_INTERVAL, &mut answer).await {
+            return Some(output);
         }
     }
+    None
 }

@@ -68,9 +68,10 @@ pub async fn serve_relay(
     find_token: impl Fn(InstanceId) -> Option<RelayToken> + Send + Sync + 'static,
 ) -> io::Result<Infallible> {
     let listener = UnixListener::from_std(listener)?;
+    let client = agent.with_shared_connections(splice_identity::RELAY_MARKER);
     let relay = Arc::new(Relay {
-        client: agent.with_multiplexing(),
-        long_timeout_client: agent.with_long_timeouts().with_multiplexing(),
+        long_timeout_client: client.with_long_timeouts(),
+        client,
         connections: Mutex::default(),
     });
     let (permits, find_token) =

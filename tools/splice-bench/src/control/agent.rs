@@ -39,6 +39,7 @@ struct Agent {
 /// Returns only an error.
 pub async fn run_agent(worker: Worker, index: usize) -> Result<()> {
     let client = worker.create_client(&format!("agent/host-{index}"))?;
+    let client = if worker.plan.uses_relay { client.with_multiplexing() } else { client };
     let socket_path = worker.plan.directory.join(format!("host-{index}.sock"));
     let listener = bind_relay_socket(&socket_path)?;
     let token = RelayToken(rand::random());

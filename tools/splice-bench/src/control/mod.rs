@@ -57,7 +57,7 @@ pub struct ControlArguments {
     /// The descriptors that each process may open.
     #[arg(long, value_name = "N", default_value_t = 20_000)]
     descriptor_limit: u64,
-    /// Connect each instance to control directly, as in release 0.4.0.
+    /// Connect as release 0.4.0 does: each instance by itself, and each call of an agent.
     #[arg(long)]
     without_relay: bool,
     /// Print the report as one JSON document.
