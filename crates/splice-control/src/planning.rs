@@ -1,12 +1,18 @@
 //! Runs the scheduler on the leader, and commits its decisions.
 
-use std::time::Duration;
+use std::{
+    pin::{Pin, pin},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, future::join3, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use splice_api::ApiError;
 use splice_map::{Command, Decision, MIN_CLOCK_STEP_MS, RecoveryStep, Scheduler, SchedulerConfig};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, Sleep, sleep},
+};
 
 use crate::{
     clock::get_unix_time_ms, consensus::Consensus, error::build_internal_error,
@@ -15,6 +21,10 @@ use crate::{
 
 const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(1);
+/// A plan holds the map's lock, so the next starts at least this many of its durations later, up to
+/// `MAX_PLANNING_PAUSE`. Otherwise, in a burst, one plan would follow each batch of applied entries.
+const PAUSE_TO_PLAN_RATIO: u32 = 3;
+const MAX_PLANNING_PAUSE: Duration = Duration::from_millis(200);
 const ACTOR: &str = "scheduler";
 
 /// A map that lacks more log entries is still being replayed, so its gateways may be long gone.
@@ -102,10 +112,10 @@ impl Consensus {
         }
         let mut applied = self.replica.applied.subscribe();
         loop {
-            let pause = sleep(MIN_PLANNING_INTERVAL);
+            let mut pause = pin!(sleep(MIN_PLANNING_INTERVAL));
             let result = async {
                 self.follow_wall_clock(config).await?;
-                self.commit_plan(config, &power_offs).await
+                self.commit_plan(config, &power_offs, pause.as_mut()).await
             };
             if let Err(error) = result.await {
                 tracing::debug!(%error, "cannot commit the scheduler's decisions");
@@ -123,6 +133,7 @@ impl Consensus {
         &self,
         config: &SchedulerConfig,
         power_offs: &mpsc::UnboundedSender<RecoveryStep>,
+        pause: Pin<&mut Sleep>,
     ) -> Result<(), ApiError> {
         let clock = &self.leader_state.clock;
         let (now_ms, commands) = {
@@ -132,7 +143,12 @@ impl Consensus {
             }
             let map = self.replica.map.read().await;
             let now_ms = clock.get_time_ms();
-            (now_ms, scheduler.plan(&map, now_ms))
+            let started_at = Instant::now();
+            let commands = scheduler.plan(&map, now_ms);
+            let delay = (started_at.elapsed() * PAUSE_TO_PLAN_RATIO).min(MAX_PLANNING_PAUSE);
+            let deadline = pause.deadline().max(Instant::now() + delay);
+            pause.reset(deadline);
+            (now_ms, commands)
         };
         if commands.is_empty() {
             return Ok(());

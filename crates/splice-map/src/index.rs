@@ -36,6 +36,14 @@ pub(crate) struct Index {
     /// The services that ask for a replica, and those of them that have none in sync.
     pub replicated: BTreeSet<ServiceId>,
     pub unprotected: BTreeSet<ServiceId>,
+    /// The services for which control chooses between the holder and its replica.
+    pub queried: BTreeSet<ServiceId>,
+    /// The hosts of the holder and the replica, for each service with an agent that has both.
+    pub copy_hosts: BTreeMap<ServiceId, [String; 2]>,
+    /// For each group, the services that are not deleted.
+    pub group_services: BTreeMap<String, BTreeSet<ServiceId>>,
+    /// Includes every service that refuses some move, or has failed repeatedly.
+    pub impaired: BTreeSet<ServiceId>,
     /// The services whose holder has a `move_blocker`.
     pub blocked: BTreeSet<ServiceId>,
     pub listen_urls: ListenTable<ServiceId>,
@@ -47,6 +55,29 @@ pub(crate) struct Index {
     pub unfenced_owners: BTreeSet<ServiceId>,
     /// The services with which each operation is testing a subject.
     pub trial_batches: BTreeMap<(OperationId, TrialSubject), BTreeSet<ServiceId>>,
+}
+
+/// One entry of an [`Index`] that derives from a service's instances and moves.
+#[derive(PartialEq)]
+pub(crate) enum ActivityEntry {
+    Instance(InstanceId),
+    HostInstance(String, InstanceId),
+    Move(MoveId),
+    HostService(String),
+    QueuedMove((Option<OperationId>, String), (u64, MoveId)),
+    TrialBatch((OperationId, TrialSubject)),
+    Group(String),
+    CopyHosts([String; 2]),
+    ChangingOwnership,
+    Unfenced,
+    UnfencedOwner,
+    Replicated,
+    Unprotected,
+    Queried,
+    Blocked,
+    Impaired,
+    InTransition,
+    Unsupervised,
 }
 
 /// The direction of an index update. Both visit the same entries, so they cannot disagree.
@@ -76,49 +107,46 @@ impl Index {
 
     /// Edits the entries that derive from a service's instances and moves.
     pub fn edit_activity(&mut self, edit: Edit, service: &ServiceRecord) {
-        let (id, has_agent) = (service.id(), service.has_agent());
-        for instance in &service.instances {
-            edit.apply_to_map(&mut self.instances, instance.id(), id);
-            if has_agent {
-                edit.apply_to_multimap(&mut self.host_instances, &instance.host, instance.id());
+        list_activity(service).iter().for_each(|entry| self.edit_entry(edit, service.id(), entry));
+    }
+
+    /// Edits only the entries of `service` that differ from `previous`. Most changes alter few.
+    pub fn update_activity(&mut self, previous: &[ActivityEntry], service: &ServiceRecord) {
+        let current = list_activity(service);
+        for (edit, entries, others) in
+            [(Edit::Remove, previous, &current[..]), (Edit::Insert, &current[..], previous)]
+        {
+            for entry in entries.iter().filter(|entry| !others.contains(entry)) {
+                self.edit_entry(edit, service.id(), entry);
             }
         }
-        for record in &service.moves {
-            edit.apply_to_map(&mut self.moves, record.id(), id);
-        }
-        if let Some(holder) = service.get_holder().filter(|_| has_agent) {
-            edit.apply_to_multimap(&mut self.host_services, &holder.host, id);
-            for record in service.iter_admissible_moves() {
-                let key = (record.status.operation_id, holder.host.clone());
-                edit.apply_to_multimap(&mut self.queues, &key, (record.queue_key(), id));
+    }
+
+    fn edit_entry(&mut self, edit: Edit, id: ServiceId, entry: &ActivityEntry) {
+        use ActivityEntry::*;
+        match entry {
+            Instance(instance_id) => edit.apply_to_map(&mut self.instances, *instance_id, id),
+            HostInstance(host, instance_id) => {
+                edit.apply_to_multimap(&mut self.host_instances, host, *instance_id)
             }
-        }
-        for key in service.list_trial_batches() {
-            edit.apply_to_multimap(&mut self.trial_batches, &key, id);
-        }
-        if service.ownership.is_changing() {
-            edit.apply_to_set(&mut self.changing_ownership, id);
-        }
-        if !service.ownership.is_fenced() {
-            edit.apply_to_set(&mut self.unfenced, id);
-            if !service.ownership.losses.is_empty() {
-                edit.apply_to_set(&mut self.unfenced_owners, id);
+            Move(move_id) => edit.apply_to_map(&mut self.moves, *move_id, id),
+            HostService(host) => edit.apply_to_multimap(&mut self.host_services, host, id),
+            QueuedMove(key, queue_key) => {
+                edit.apply_to_multimap(&mut self.queues, key, (*queue_key, id))
             }
-        }
-        if service.is_replicated() {
-            edit.apply_to_set(&mut self.replicated, id);
-        }
-        if service.is_unprotected() {
-            edit.apply_to_set(&mut self.unprotected, id);
-        }
-        if service.get_holder().is_some_and(|holder| holder.move_blocker.is_some()) {
-            edit.apply_to_set(&mut self.blocked, id);
-        }
-        if is_in_transition(service) {
-            edit.apply_to_set(&mut self.in_transition, id);
-        }
-        if !has_agent || service.suspected_version.is_some() {
-            edit.apply_to_set(&mut self.unsupervised, id);
+            TrialBatch(key) => edit.apply_to_multimap(&mut self.trial_batches, key, id),
+            Group(name) => edit.apply_to_multimap(&mut self.group_services, name, id),
+            CopyHosts(hosts) => edit.apply_to_map(&mut self.copy_hosts, id, hosts.clone()),
+            ChangingOwnership => edit.apply_to_set(&mut self.changing_ownership, id),
+            Unfenced => edit.apply_to_set(&mut self.unfenced, id),
+            UnfencedOwner => edit.apply_to_set(&mut self.unfenced_owners, id),
+            Replicated => edit.apply_to_set(&mut self.replicated, id),
+            Unprotected => edit.apply_to_set(&mut self.unprotected, id),
+            Queried => edit.apply_to_set(&mut self.queried, id),
+            Blocked => edit.apply_to_set(&mut self.blocked, id),
+            Impaired => edit.apply_to_set(&mut self.impaired, id),
+            InTransition => edit.apply_to_set(&mut self.in_transition, id),
+            Unsupervised => edit.apply_to_set(&mut self.unsupervised, id),
         }
     }
 
@@ -161,6 +189,55 @@ impl Edit {
             map.insert(key.clone(), BTreeSet::from([value]));
         }
     }
+}
+
+pub(crate) fn list_activity(service: &ServiceRecord) -> Vec<ActivityEntry> {
+    use ActivityEntry::*;
+    let (has_agent, holder, ownership) =
+        (service.has_agent(), service.get_holder(), &service.ownership);
+    let mut entries = Vec::with_capacity(16);
+    for instance in &service.instances {
+        entries.push(Instance(instance.id()));
+        entries.extend(has_agent.then(|| HostInstance(instance.host.clone(), instance.id())));
+    }
+    entries.extend(service.moves.iter().map(|record| Move(record.id())));
+    if let Some(host) = holder.filter(|_| has_agent).map(|holder| &holder.host) {
+        entries.push(HostService(host.clone()));
+        entries.extend(service.iter_admissible_moves().map(|record| {
+            QueuedMove((record.status.operation_id, host.clone()), record.queue_key())
+        }));
+        entries.extend(service.get_replica().map(|it| CopyHosts([host.clone(), it.host.clone()])));
+    }
+    entries.extend(service.list_trial_batches().into_iter().map(TrialBatch));
+    entries.extend((!service.is_deleted).then(|| Group(service.spec.group_name().to_owned())));
+    let memberships = [
+        (ChangingOwnership, ownership.is_changing()),
+        (Unfenced, !ownership.is_fenced()),
+        (UnfencedOwner, !ownership.is_fenced() && !ownership.losses.is_empty()),
+        (Replicated, service.is_replicated()),
+        (Unprotected, service.is_unprotected()),
+        (Queried, service.replication.get_query().is_some_and(|it| !it.is_release_requested)),
+        (Blocked, holder.is_some_and(|holder| holder.move_blocker.is_some())),
+        (Impaired, is_impaired(service)),
+        (InTransition, is_in_transition(service)),
+        (Unsupervised, !has_agent || service.suspected_version.is_some()),
+    ];
+    entries.extend(
+        memberships.into_iter().filter_map(|(entry, is_member)| is_member.then_some(entry)),
+    );
+    entries
+}
+
+/// It depends neither on the time, nor on the marks of failed revisions, which change without a
+/// new index entry.
+fn is_impaired(service: &ServiceRecord) -> bool {
+    let has_refusal = service.get_holder().is_some_and(|it| {
+        it.move_refusal.is_some() || it.move_blocker.is_some() || it.target_refusal.is_some()
+    });
+    has_refusal
+        || service.is_unmodified_server()
+        || service.recovery.withheld_start.is_some()
+        || service.recovery.is_crash_looping(0)
 }
 
 fn is_in_transition(service: &ServiceRecord) -> bool {

@@ -12,10 +12,12 @@ use crate::{
     FormatVersion, Topic,
     apply::PreviousOwnership,
     change_log::ChangeLogs,
-    index::{Edit, Index},
+    index::{ActivityEntry, Edit, Index, list_activity},
     service::{ActivityQuery, InstanceRecord, MoveRecord, ServiceRecord},
     state::{Cluster, not_found_error},
 };
+
+const MIN_FAILOVER_BURST: usize = 256;
 
 pub(crate) type Services = BTreeMap<ServiceId, Box<ServiceRecord>>;
 
@@ -32,6 +34,7 @@ pub struct RouteMap {
 /// What watchers could see of a service before a change.
 #[derive(Default)]
 struct PreviousView {
+    activity: Vec<ActivityEntry>,
     route: Option<Route>,
     suspected_version: Option<MapVersion>,
     query: Option<ActivityQuery>,
@@ -112,6 +115,11 @@ impl RouteMap {
         moves.filter_map(|(&move_id, service_id)| self.services[service_id].get_move(move_id))
     }
 
+    /// Returns whether so many failovers are being decided that other work would delay them.
+    pub fn has_failover_burst(&self) -> bool {
+        self.index.queried.len() >= MIN_FAILOVER_BURST
+    }
+
     pub(crate) fn iter_in_transition(&self) -> impl Iterator<Item = &ServiceRecord> {
         self.index.in_transition.iter().map(|service_id| &*self.services[service_id])
     }
@@ -148,8 +156,8 @@ impl RouteMap {
         update: impl FnOnce(&mut ServiceRecord, &mut Cluster) -> T,
     ) -> Option<T> {
         let service = self.services.get_mut(&service_id)?;
-        self.index.edit_activity(Edit::Remove, service);
         let previous = PreviousView {
+            activity: list_activity(service),
             route: Some(service.route.clone()),
             suspected_version: service.suspected_version,
             query: service.recovery.query,
@@ -194,7 +202,7 @@ impl RouteMap {
         let (version, service_count) = (self.cluster.version, self.services.len());
         let Some(service) = self.services.get_mut(&service_id) else { return };
         service.reconcile(&mut self.cluster);
-        self.index.edit_activity(Edit::Insert, service);
+        self.index.update_activity(&previous.activity, service);
 
         if previous.route.as_ref().map(|route| route.holder) != Some(service.route.holder) {
             service.policy_due_at_ms.take_if(|due_at_ms| *due_at_ms <= self.cluster.time_ms);

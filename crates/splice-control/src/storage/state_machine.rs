@@ -32,6 +32,8 @@ const PARTIAL_SNAPSHOT_FILE: &str = "snapshot.partial";
 /// Bounds the time for which readers of the map wait.
 const MAX_ENTRIES_PER_LOCK: usize = 256;
 const TYPICAL_ENTRY_BYTES: u64 = 128;
+/// The encoding of a snapshot stops `apply`, so it waits for the end of a burst of failovers.
+const MAX_DEFERRED_ENTRIES: u64 = 200_000;
 
 pub(crate) struct StateMachine {
     replica: Arc<Replica>,
@@ -199,7 +201,11 @@ impl RaftStateMachine<Types> for StateMachine {
 
     /// Defers the snapshots of a large map, so that their cost per entry does not grow with it.
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<SnapshotBuilder> {
-        if !force && self.applied.last_log_id.next_index() < self.next_snapshot_index {
+        let mut due_index = self.next_snapshot_index;
+        if self.replica.map.read().await.has_failover_burst() {
+            due_index += MAX_DEFERRED_ENTRIES;
+        }
+        if !force && self.applied.last_log_id.next_index() < due_index {
             return None;
         }
         Some(self.get_snapshot_builder().await)

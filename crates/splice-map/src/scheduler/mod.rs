@@ -66,6 +66,9 @@ const MAX_PLAN_GAP_MS: u64 = 1_000;
 const LIVENESS_INTERVAL_MS: u64 = 100;
 /// An admission pass visits every host, so the next waits 1 ms for each this many hosts.
 const ADMISSION_HOSTS_PER_MS: u64 = 100;
+/// A burst of failovers defers launches, moves and the balancing round for at most this time. The
+/// clients of a failover are stalled, and those of a repair are not.
+const MAX_FAILOVER_PRIORITY_MS: u64 = 2_000;
 /// The shortest period of the scan that explains and expires queued moves.
 const MIN_QUEUE_SCAN_INTERVAL_MS: u64 = 250;
 /// The period grows with the queue, which limits the scan to this many moves a millisecond.
@@ -96,6 +99,8 @@ pub struct Scheduler {
     admitted_at_ms: u64,
     queue_scanned_at_ms: u64,
     balanced_at_ms: u64,
+    /// The time of the last plan outside a burst of failovers.
+    burst_started_at_ms: u64,
 }
 
 /// The checks that remember what this leader has observed without interruption.
@@ -148,6 +153,7 @@ impl Scheduler {
             admitted_at_ms: now_ms,
             queue_scanned_at_ms: now_ms,
             balanced_at_ms: now_ms,
+            burst_started_at_ms: now_ms,
         }
     }
 
@@ -233,12 +239,18 @@ impl Scheduler {
             self.heartbeats.synchronize(map, now_ms);
             self.update_gateway_losses(map, now_ms);
         }
+        if !map.has_failover_burst() {
+            self.burst_started_at_ms = now_ms;
+        }
+        let is_deferring = map.has_failover_burst()
+            && now_ms.abs_diff(self.burst_started_at_ms) < MAX_FAILOVER_PRIORITY_MS;
         let scan_interval_ms =
             MIN_QUEUE_SCAN_INTERVAL_MS.max(map.index.moves.len() as u64 / SCANNED_MOVES_PER_MS);
         let should_scan = poll_timer(&mut self.queue_scanned_at_ms, scan_interval_ms, now_ms);
         let balancing_interval_ms =
             MIN_BALANCING_INTERVAL_MS.max(map.services.len() as u64 / BALANCED_SERVICES_PER_MS);
-        let should_balance = poll_timer(&mut self.balanced_at_ms, balancing_interval_ms, now_ms);
+        let should_balance =
+            !is_deferring && poll_timer(&mut self.balanced_at_ms, balancing_interval_ms, now_ms);
         if should_balance {
             self.loads.update_totals(map, now_ms);
         }
@@ -283,7 +295,8 @@ impl Scheduler {
         observation.check_transitions(&mut decisions);
         observation.check_ownership(&mut decisions);
         let admission_interval_ms = map.cluster.hosts.len() as u64 / ADMISSION_HOSTS_PER_MS;
-        if (should_scan || now_ms.abs_diff(self.admitted_at_ms) >= admission_interval_ms)
+        if !is_deferring
+            && (should_scan || now_ms.abs_diff(self.admitted_at_ms) >= admission_interval_ms)
             && admission::plan_admissions(
                 observation,
                 &self.proven_batches,

@@ -18,6 +18,7 @@ use crate::{
     RouteMap,
     query::{describe_queue_wait, describe_unprotected_reason},
     scheduler::Observation,
+    service::ServiceRecord,
 };
 
 const MAX_PROBLEMS_PER_KIND: usize = 100;
@@ -56,6 +57,10 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     list.into_problems()
 }
 
+fn iter_impaired(map: &RouteMap) -> impl Iterator<Item = &ServiceRecord> {
+    map.index.impaired.iter().map(|id| &*map.services[id])
+}
+
 fn count_voters(members: &[Member]) -> (usize, usize) {
     let voters = members.iter().filter(|member| member.is_voter);
     (voters.clone().filter(|voter| voter.is_live).count(), voters.count())
@@ -74,12 +79,13 @@ impl ProblemList {
         severity: Severity,
         kind: ProblemKind,
         subject: &str,
-        message: String,
+        message: impl ToString,
     ) {
         let count = self.counts.entry((severity, kind)).or_default();
         *count += 1;
         if *count <= MAX_PROBLEMS_PER_KIND {
-            self.problems.push(Problem { severity, kind, subject: subject.to_owned(), message });
+            let (subject, message) = (subject.to_owned(), message.to_string());
+            self.problems.push(Problem { severity, kind, subject, message });
         }
     }
 
@@ -147,7 +153,7 @@ impl ProblemList {
         }
         let silent_services = load.silent_services.iter().filter_map(find_service);
         for service in silent_services.filter(|it| !it.is_unavailable()).map(|it| &it.spec.name) {
-            let message = format!("service {service} does not answer gateway {name}");
+            let message = format_args!("service {service} does not answer gateway {name}");
             self.add_problem(Warning, ProblemKind::ServiceUnreachable, service, message);
         }
     }
@@ -170,11 +176,8 @@ impl ProblemList {
         }
         let served_groups: BTreeSet<_> =
             gateways.iter().filter(|it| it.is_live).map(|it| it.group.as_str()).collect();
-        let unserved_groups: BTreeSet<_> = (map.services.values())
-            .filter(|service| !service.is_deleted)
-            .map(|service| service.spec.group_name())
-            .filter(|group| !served_groups.contains(group))
-            .collect();
+        let unserved_groups =
+            map.index.group_services.keys().filter(|it| !served_groups.contains(it.as_str()));
         for group in unserved_groups {
             let message = format!("group {group} has services but no live gateway");
             self.add_problem(Critical, ProblemKind::GroupWithoutGateway, group, message);
@@ -260,7 +263,7 @@ impl ProblemList {
     }
 
     fn check_move_blockers(&mut self, observation: Observation) {
-        for service in observation.map.services.values() {
+        for service in iter_impaired(observation.map) {
             if let Some(cause) = service.get_holder().and(service.describe_withheld_start()) {
                 let name = &service.spec.name;
                 let message =
@@ -295,7 +298,10 @@ impl ProblemList {
     }
 
     fn check_policy(&mut self, map: &RouteMap, now_ms: u64) {
-        for service in map.services.values().filter(|it| !it.is_unavailable()) {
+        let is_late = |due_at_ms: u64| now_ms.saturating_sub(due_at_ms) > POLICY_DELAY_LISTING_MS;
+        let late_services =
+            map.services.values().filter(|it| it.policy_due_at_ms.is_some_and(is_late));
+        for service in late_services.filter(|it| !it.is_unavailable()) {
             let delay_ms = service.policy_due_at_ms.map_or(0, |it| now_ms.saturating_sub(it));
             let max_delay_ms = match service.get_active_move() {
                 Some(_) => ACTIVE_POLICY_DELAY_LISTING_MS,
@@ -317,6 +323,9 @@ impl ProblemList {
     /// Lists the services without agents that the policy has moved back to a recent address.
     fn check_reused_addresses(&mut self, map: &RouteMap) {
         const RECENT_MOVE_COUNT: usize = 16;
+        if map.index.unsupervised.iter().all(|id| map.services[id].has_agent()) {
+            return;
+        }
         let is_policy_round = |id| {
             id > map.cluster.policy.version
                 && map
@@ -350,7 +359,7 @@ impl ProblemList {
     }
 
     fn check_crash_loops(&mut self, map: &RouteMap, now_ms: u64) {
-        for service in map.services.values().filter(|it| it.recovery.is_crash_looping(now_ms)) {
+        for service in iter_impaired(map).filter(|it| it.recovery.is_crash_looping(now_ms)) {
             let (name, recovery) = (&service.spec.name, &service.recovery);
             if let Some(reason) =
                 recovery.last_failure.as_ref().filter(|_| !service.is_unavailable())

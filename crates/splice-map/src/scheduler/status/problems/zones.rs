@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use splice_api::{
     ProblemKind,
     Severity::{Critical, Warning},
@@ -36,9 +37,18 @@ impl ProblemList {
             }
         }
         let map = observation.map;
-        for service in map.index.replicated.iter().map(|id| &map.services[id]) {
-            if let Some(zone) = observation.find_shared_zone(service) {
-                let name = &service.spec.name;
+        let host_zones: FxHashMap<_, _> = map
+            .cluster
+            .hosts
+            .iter()
+            .filter_map(|(name, it)| Some((name, it.get_zone()?)))
+            .collect();
+        for (service_id, [holder_host, replica_host]) in &map.index.copy_hosts {
+            if let Some(zone) = host_zones.get(holder_host)
+                && host_zones.get(replica_host) == Some(zone)
+                && map.index.replicated.contains(service_id)
+            {
+                let name = &map.services[service_id].spec.name;
                 let message =
                     format!("service {name} has its holder and its replica in zone {zone}");
                 self.add_problem(Warning, ProblemKind::SingleZone, name, message);
