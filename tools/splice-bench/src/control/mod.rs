@@ -113,6 +113,7 @@ impl Driver {
         let observations = self.testbed.observations.lock();
         Ok(Report {
             failover: observations.summarize_failovers(),
+            promotion: observations.promotion_durations.get_percentiles(),
             status: observations.status_durations.get_percentiles(),
             max_descriptor_count: observations.max_descriptor_count,
             max_resident_mib: observations.max_resident_bytes >> 20,

@@ -21,6 +21,8 @@ pub struct Observations {
     pub status_durations: Histogram,
     pub max_descriptor_count: u64,
     pub max_resident_bytes: u64,
+    /// From the loss until each replica learnt of its promotion.
+    pub promotion_durations: Histogram,
     promoted_ids: Vec<ServiceId>,
     /// When the last of each service's replica and live gateways learnt of its new holder.
     failover_times: HashMap<ServiceId, Instant>,
@@ -37,6 +39,8 @@ impl Observations {
                 self.needless_failover_count += 1
             }
             Event::Promoted { service_id, .. } => {
+                let duration = self.loss.map(|(_, loss_time)| now - loss_time).unwrap_or_default();
+                self.promotion_durations.record(duration.as_micros() as _);
                 self.promoted_ids.push(service_id);
                 self.failover_times.insert(service_id, now);
             }

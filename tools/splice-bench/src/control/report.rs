@@ -25,6 +25,8 @@ pub struct Report {
     pub write_pause_ms: f64,
     /// From the zone's loss until the replica and every live gateway know of the promotion.
     pub failover: Percentiles,
+    /// The same for the replica alone.
+    pub promotion: Percentiles,
     /// From the zone's loss until each service has both copies in the others. `None` after a timeout.
     pub unprotected_s: Option<f64>,
     pub status: Percentiles,
@@ -62,7 +64,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { failover, status, .. } = self;
+        let Self { failover, promotion, status, .. } = self;
         let join_names =
             |names: &[&str]| if names.is_empty() { "none".into() } else { names.join(", ") };
         let rows = [
@@ -87,6 +89,10 @@ impl fmt::Display for Report {
                     "{}: p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms",
                     failover.sample_count, failover.p50_ms, failover.p99_ms, failover.max_ms
                 ),
+            ),
+            (
+                "  at the replicas",
+                format!("p50 {:.0} ms, p99 {:.0} ms", promotion.p50_ms, promotion.p99_ms),
             ),
             (
                 "all protected after",
