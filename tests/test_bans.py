@@ -1,5 +1,6 @@
 """Bans, and the limits on each client prefix."""
 
+import contextlib
 import ipaddress
 import socket
 import struct
@@ -219,6 +220,35 @@ def test_prefix_has_a_limited_number_of_connections(tmp_path: Path) -> None:
             assert not is_admitted(cluster, "203.0.113.4", ports["tcp"])
             clients.pop().close()
             wait_until(lambda: is_admitted(cluster, "203.0.113.4", ports["tcp"]), "the free slot")
+
+
+def test_prefix_limit_counts_udp_flows(tmp_path: Path) -> None:
+    settings = "max_connections_per_prefix=4", "ipv4_prefix_length=24"
+    options = [f"--set=gateway.limits.{setting}" for setting in settings]
+    with (
+        run_dev_cluster(tmp_path / "cluster", "--gateways=1", *OPTIONS, *options) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        ports, gateway = cluster.create_service("game", "tcp", "udp"), cluster.gateways[0]
+
+        def create_player(source_ip: str) -> Player:
+            return stack.enter_context(Player(gateway.public_ip, ports["udp"], source_ip))
+
+        def check_refusal() -> None:
+            assert not create_player("127.0.8.9").probe()
+            metric = 'udp_dropped_datagrams_total{reason="prefix_limit"}'
+            wait_until(lambda: gateway.read_gateway_metric(metric), "the refusal")
+
+        assert is_served(stack.enter_context(connect_from(cluster, "127.0.8.1", ports["tcp"])))
+        for source_ip in "127.0.8.2", "127.0.8.3", "127.0.8.3", "127.0.9.1":
+            create_player(source_ip).exchange()
+        check_refusal()
+        with create_upgrader(gateway) as upgrader:
+            upgrader.upgrade_gateway()
+            check_refusal()
+            # Flows, which anyone can forge, take at most half of the limit from connections.
+            assert is_served(stack.enter_context(connect_from(cluster, "127.0.8.1", ports["tcp"])))
+            assert not is_admitted(cluster, "127.0.8.1", ports["tcp"])
 
 
 def test_prefix_has_a_limited_rate_of_new_connections(tmp_path: Path) -> None:

@@ -27,11 +27,13 @@ class Reply(NamedTuple):
 class Player:
     """One flow. Its socket is connected, so it takes replies only from the dialled address."""
 
-    def __init__(self, ip: str, port: int, source_ip: str | None = None) -> None:
+    def __init__(
+        self, ip: str, port: int, source_ip: str | None = None, source_port: int = 0
+    ) -> None:
         family = socket.AF_INET6 if ":" in ip else socket.AF_INET
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
         if source_ip:
-            self.socket.bind((source_ip, 0))
+            self.socket.bind((source_ip, source_port))
         self.socket.connect((ip, port))
         self.sequence, self.checksum = 0, 0
         self.pids: set[int] = set()
@@ -77,6 +79,24 @@ class Player:
             self.socket.send(b"probe")
             return self.receive_reply(timeout_s)
         return None
+
+    @contextlib.contextmanager
+    def keep_sending(self) -> Iterator[None]:
+        """Send a datagram every 50 ms, and ignore what becomes of it."""
+        end = threading.Event()
+
+        def send_datagrams() -> None:
+            while not end.wait(0.05):
+                with contextlib.suppress(ConnectionRefusedError):
+                    self.socket.send(b"keepalive")
+
+        with ThreadPoolExecutor(1) as executor:
+            result = executor.submit(send_datagrams)
+            try:
+                yield
+            finally:
+                end.set()
+            result.result()
 
     def send_until(self, end: threading.Event) -> None:
         """Send numbered datagrams as a bad network delivers them: repeated and out of order."""

@@ -72,6 +72,8 @@ pub struct GatewayView {
     pub fences: Vec<RouteFence>,
     #[serde(default, skip_serializing_if = "crate::BanChanges::is_empty")]
     pub bans: crate::BanChanges,
+    #[serde(default, skip_serializing_if = "crate::FormerFlowChanges::is_empty")]
+    pub former_flows: crate::FormerFlowChanges,
 }
 
 /// What the gateways of a group share.

@@ -132,6 +132,20 @@ impl Admission {
         Ok(permit)
     }
 
+    /// Counts a UDP flow from `ip` against the limits of its prefix, if there are any.
+    pub(crate) fn admit_flow(
+        &self,
+        ip: IpAddr,
+        now: Instant,
+    ) -> Result<Option<Box<PrefixPermit>>, Refusal> {
+        self.prefix_limiter.as_ref().map(|(it, _)| it.admit_flow(ip, now).map(Box::new)).transpose()
+    }
+
+    /// Counts a UDP flow that an earlier process has admitted.
+    pub(crate) fn inherit_flow(&self, ip: IpAddr, now: Instant) -> Option<Box<PrefixPermit>> {
+        self.prefix_limiter.as_ref().map(|(it, _)| it.inherit_flow(ip, now).into())
+    }
+
     /// Returns false before the first map, and during a drain.
     pub fn is_accepting(&self) -> bool {
         self.is_accepting.load(Ordering::Acquire)

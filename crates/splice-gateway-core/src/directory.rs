@@ -28,6 +28,7 @@ pub struct Directory {
     movable_networks: Vec<ipnet::IpNet>,
     entries: RwLock<Entries>,
     pub bans: Arc<crate::Bans>,
+    pub flow_records: crate::FlowRecords,
     certificate_check: OnceLock<CertificateCheck>,
 }
 
@@ -88,6 +89,7 @@ impl Directory {
             movable_networks: Vec::new(),
             entries: RwLock::default(),
             bans: Arc::default(),
+            flow_records: crate::FlowRecords::default(),
             certificate_check: OnceLock::new(),
         }
     }

@@ -1,4 +1,7 @@
 //! An operator's limits on the connections, and the new connections, of each client prefix.
+//!
+//! A UDP flow's source may be forged. So flows take at most half of the connections from TCP and
+//! QUIC, and have their own rate.
 
 use std::{
     collections::HashMap,
@@ -44,10 +47,16 @@ struct Table {
 struct Usage {
     connection_count: u32,
     rate: Rate,
+    flow_count: u32,
+    flow_rate: Rate,
 }
 
-/// One connection of a prefix, until it is dropped.
-pub(crate) struct PrefixPermit(Arc<PrefixLimiter>, IpNet);
+/// One connection or flow of a prefix, until it is dropped.
+pub(crate) struct PrefixPermit {
+    limiter: Arc<PrefixLimiter>,
+    prefix: IpNet,
+    is_flow: bool,
+}
 
 impl PrefixLimiter {
     /// Returns `None` if `limits` has no limit.
@@ -65,14 +74,32 @@ impl PrefixLimiter {
         let (prefix, mut table) = (self.get_prefix(ip), self.table.lock());
         let usage = table.get_usage(prefix, now);
         *usage = self.add_connection(*usage, prefix, 1, now)?;
-        Ok(PrefixPermit(self.clone(), prefix))
+        Ok(PrefixPermit { limiter: self.clone(), prefix, is_flow: false })
     }
 
     /// Counts a connection that another process has admitted.
     pub fn inherit_connection(self: &Arc<Self>, ip: IpAddr, now: Instant) -> PrefixPermit {
         let prefix = self.get_prefix(ip);
         self.table.lock().get_usage(prefix, now).connection_count += 1;
-        PrefixPermit(self.clone(), prefix)
+        PrefixPermit { limiter: self.clone(), prefix, is_flow: false }
+    }
+
+    /// Counts a new UDP flow from `ip`. A refused one costs its prefix nothing.
+    pub fn admit_flow(self: &Arc<Self>, ip: IpAddr, now: Instant) -> Result<PrefixPermit, Refusal> {
+        let (prefix, mut table) = (self.get_prefix(ip), self.table.lock());
+        let usage = table.get_usage(prefix, now);
+        let connection_count = usage.connection_count + usage.flow_count;
+        let total = Usage { connection_count, rate: usage.flow_rate, ..Usage::default() };
+        usage.flow_rate = self.add_connection(total, prefix, 1, now)?.rate;
+        usage.flow_count += 1;
+        Ok(PrefixPermit { limiter: self.clone(), prefix, is_flow: true })
+    }
+
+    /// Counts a UDP flow that another process has admitted.
+    pub fn inherit_flow(self: &Arc<Self>, ip: IpAddr, now: Instant) -> PrefixPermit {
+        let prefix = self.get_prefix(ip);
+        self.table.lock().get_usage(prefix, now).flow_count += 1;
+        PrefixPermit { limiter: self.clone(), prefix, is_flow: true }
     }
 
     /// Returns whether another connection would take the prefix of `ip` past half of a limit.
@@ -92,13 +119,15 @@ impl PrefixLimiter {
     ) -> Result<Usage, Refusal> {
         let PrefixLimits { max_connections, max_connections_per_s, .. } = self.limits;
         let connection_count = usage.connection_count + 1;
-        if max_connections.is_some_and(|max_count| connection_count > max_count.get() / divisor) {
+        if max_connections.map(NonZeroU32::get).is_some_and(|max_count| {
+            connection_count + usage.flow_count.min(max_count / 2) > max_count / divisor
+        }) {
             return Err(Refusal::PrefixConnections(prefix));
         }
         let rate = max_connections_per_s.map_or(Some(usage.rate), |events_per_s| {
             usage.rate.add_event(events_per_s.get(), BURST_DURATION / divisor, now)
         });
-        Ok(Usage { connection_count, rate: rate.ok_or(Refusal::PrefixRate(prefix))? })
+        Ok(Usage { connection_count, rate: rate.ok_or(Refusal::PrefixRate(prefix))?, ..usage })
     }
 
     fn get_prefix(&self, ip: IpAddr) -> IpNet {
@@ -111,7 +140,10 @@ impl PrefixLimiter {
 impl Table {
     fn get_usage(&mut self, prefix: IpNet, now: Instant) -> &mut Usage {
         if self.usages.len() >= self.sweep_len {
-            self.usages.retain(|_, usage| usage.connection_count > 0 || usage.rate.0 > Some(now));
+            self.usages.retain(|_, usage| {
+                usage.connection_count + usage.flow_count > 0
+                    || usage.rate.0.max(usage.flow_rate.0) > Some(now)
+            });
             self.sweep_len = MIN_SWEEP_LEN.max(2 * self.usages.len());
         }
         self.usages.entry(prefix).or_default()
@@ -120,7 +152,12 @@ impl Table {
 
 impl Drop for PrefixPermit {
     fn drop(&mut self) {
-        self.0.table.lock().usages.entry(self.1).and_modify(|usage| usage.connection_count -= 1);
+        self.limiter.table.lock().usages.entry(self.prefix).and_modify(|usage| {
+            match self.is_flow {
+                true => usage.flow_count -= 1,
+                false => usage.connection_count -= 1,
+            }
+        });
     }
 }
 
@@ -160,6 +197,24 @@ mod tests {
         let times = (0..=3_000).map(|index| start_time + Duration::from_millis(index));
         let admitted = times.filter(|&now| limiter.admit_connection([1; 4].into(), now).is_ok());
         assert_eq!(admitted.count(), 10 + 30);
+    }
+
+    #[test]
+    fn flows_share_the_limit_but_leave_connections_half_of_it() {
+        let (limiter, ip, now) = (create_limiter(6, 0), [1; 4].into(), get_start_time());
+        let admit_flows = || Vec::from_iter((0..9).flat_map(|_| limiter.admit_flow(ip, now)));
+        let flows = admit_flows();
+        let connections = Vec::from_iter((0..9).flat_map(|_| limiter.admit_connection(ip, now)));
+        assert_eq!((flows.len(), connections.len()), (6, 3));
+        drop(flows);
+        assert_eq!(admit_flows().len(), 3);
+    }
+
+    #[test]
+    fn flows_have_their_own_rate() {
+        let (limiter, ip, now) = (create_limiter(0, 10), [1; 4].into(), get_start_time());
+        assert_eq!((0..99).flat_map(|_| limiter.admit_flow(ip, now)).count(), 10);
+        assert_eq!((0..99).flat_map(|_| limiter.admit_connection(ip, now)).count(), 10);
     }
 
     #[test]

@@ -12,8 +12,8 @@ use ipnet::IpNet;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use splice_api::{
-    BanChanges, GatewayGroup, GatewayInventory, GatewayService, GatewayView, ListenUrl,
-    MIN_RESTORED_VERSION, WatchEvent,
+    BanChanges, FormerFlowChanges, GatewayGroup, GatewayInventory, GatewayService, GatewayView,
+    ListenUrl, MIN_RESTORED_VERSION, WatchEvent,
 };
 use splice_proto::id::{Generation, Incarnation, InstanceId, MapVersion, ServiceId};
 
@@ -71,6 +71,11 @@ pub struct MapUpdate {
 pub enum UrlChange {
     Added(ListenUrl, ServiceId),
     Removed(ListenUrl, ServiceId),
+    /// The UDP `address` of an earlier URL has clients that may still send, or no longer does.
+    FormerFlows {
+        address: std::net::SocketAddr,
+        is_present: bool,
+    },
 }
 
 impl ServiceTable {
@@ -102,7 +107,13 @@ impl ServiceTable {
                     self.services.keys().chain(self.fences.iter_service_ids()).collect();
                 let removed = known.into_iter().filter(|id| !listed.contains(id));
                 let bans = BanChanges { is_complete: true, ..view.bans };
-                GatewayView { removed_services: removed.copied().collect(), bans, ..view }
+                let former_flows = FormerFlowChanges { is_complete: true, ..view.former_flows };
+                GatewayView {
+                    removed_services: removed.copied().collect(),
+                    bans,
+                    former_flows,
+                    ..view
+                }
             }
             WatchEvent::Delta { view, .. } => view,
             WatchEvent::Keepalive { .. } => GatewayView::default(),
@@ -112,7 +123,7 @@ impl ServiceTable {
     /// Applies a delta to the directory, and returns the update for the workers.
     pub fn apply_delta(
         &mut self,
-        view: GatewayView,
+        mut view: GatewayView,
         version: MapVersion,
         incarnation: Incarnation,
     ) -> Arc<MapUpdate> {
@@ -126,6 +137,9 @@ impl ServiceTable {
             _ => self.latest.private_networks.clone(),
         };
         let directory = self.directory.clone();
+        // These must be known before the next owner of their address is.
+        let former_flows = std::mem::take(&mut view.former_flows);
+        directory.flow_records.apply_changes(former_flows, incarnation, &mut self.url_changes);
         let mut entries = directory.lock_entries();
         entries.map_version = version;
         self.fences.apply_delta(&view, &mut entries);
@@ -173,6 +187,10 @@ impl ServiceTable {
             removed_services: Vec::new(),
             fences: self.fences.list_fences(),
             bans: BanChanges { added: self.directory.bans.list_keys(), ..BanChanges::default() },
+            former_flows: FormerFlowChanges {
+                added: self.directory.flow_records.list_former_flows(),
+                ..FormerFlowChanges::default()
+            },
         }
     }
 

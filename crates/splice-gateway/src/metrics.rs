@@ -50,6 +50,10 @@ splice_node::define_metrics! {
     quic_xdp_sent_packets: Counter,
     /// UDP flows, including ended ones whose client has not been silent for the idle timeout.
     udp_flows: Gauge,
+    /// Changes of UDP flows that control has committed.
+    udp_flow_records: Counter,
+    /// UDP flows of all gateways that the map keeps from the next owner of their port.
+    udp_former_flows: Gauge,
     /// Datagrams that `udp://` listeners received.
     udp_received_datagrams: Counter,
     /// Datagrams that `udp://` listeners sent.

@@ -13,6 +13,8 @@ pub mod prefetch;
 #[cfg_attr(not(feature = "io-uring"), path = "ring/disabled.rs")]
 mod ring;
 pub mod socket;
+#[cfg(feature = "quic")]
+mod source_filter;
 mod stream;
 mod syscalls;
 mod tcp;

@@ -25,9 +25,26 @@ pub fn attach_steering_program(
     socket: BorrowedFd,
     program: &[libc::sock_filter],
 ) -> io::Result<()> {
+    attach_program(socket, libc::SO_ATTACH_REUSEPORT_CBPF, program)
+}
+
+/// Has the classic BPF `program` decide whether `socket` queues each packet.
+#[cfg(feature = "quic")]
+pub(crate) fn attach_socket_filter(
+    socket: BorrowedFd,
+    program: &[libc::sock_filter],
+) -> io::Result<()> {
+    attach_program(socket, libc::SO_ATTACH_FILTER, program)
+}
+
+fn attach_program(
+    socket: BorrowedFd,
+    option: c_int,
+    program: &[libc::sock_filter],
+) -> io::Result<()> {
     let len = program.len().try_into().map_err(|_| io::ErrorKind::InvalidInput)?;
     let program = libc::sock_fprog { len, filter: program.as_ptr().cast_mut() };
-    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+    set_option(socket, libc::SOL_SOCKET, option, &program)
 }
 
 fn set_option<T>(socket: BorrowedFd, level: c_int, option: c_int, value: &T) -> io::Result<()> {
@@ -55,7 +72,17 @@ pub fn get_receive_queue_len(socket: BorrowedFd) -> io::Result<usize> {
 
 /// Returns the memory that the receive queue takes, and its limit, both with the kernel's overhead.
 pub(crate) fn get_receive_memory(socket: BorrowedFd) -> io::Result<[usize; 2]> {
-    let mut fields = [0_u32; 2];
+    read_memory_fields(socket).map(|[used_bytes, limit, ..]| [used_bytes as usize, limit as usize])
+}
+
+/// Returns the wrapping count of the packets that a filter or a full receive queue has dropped.
+#[cfg(feature = "quic")]
+pub(crate) fn get_drop_count(socket: BorrowedFd) -> io::Result<u32> {
+    read_memory_fields(socket).map(|fields| fields[libc::SK_MEMINFO_DROPS as usize])
+}
+
+fn read_memory_fields(socket: BorrowedFd) -> io::Result<[u32; 9]> {
+    let mut fields = [0; 9];
     let (mut len, pointer) = (size_of_val(&fields) as libc::socklen_t, (&raw mut fields).cast());
     // SAFETY: the kernel writes at most `len` bytes, and both pointers outlive the call.
     check_status(unsafe {
@@ -67,7 +94,7 @@ pub(crate) fn get_receive_memory(socket: BorrowedFd) -> io::Result<[usize; 2]> {
             &raw mut len,
         )
     })?;
-    Ok(fields.map(|field| field as usize))
+    Ok(fields)
 }
 
 /// Returns whether the peer's FIN or reset has arrived, also behind unread input.

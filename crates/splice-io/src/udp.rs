@@ -11,7 +11,8 @@ pub use quinn_proto::{EcnCodepoint as TransmitEcn, Transmit};
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::syscalls::{send_datagrams, set_integer_option};
+pub use crate::source_filter::SourceFilter;
+use crate::syscalls::{get_drop_count, get_receive_memory, send_datagrams, set_integer_option};
 
 /// Requested size of each socket buffer. `net.core.rmem_max` and `wmem_max` cap it.
 const SOCKET_BUFFER_LEN: usize = 4 << 20;
@@ -183,6 +184,26 @@ impl DatagramSocket {
     /// See [`QuicSocket::receive_batch`].
     pub fn receive_batch(&self, batch: &mut ReceiveBatch) -> bool {
         self.0.receive_batch(batch)
+    }
+
+    /// Returns the part of the receive buffer that is in use.
+    pub fn measure_queue_fill(&self) -> f64 {
+        get_receive_memory(self.as_fd()).map_or(0.0, |[used, limit]| used as f64 / limit as f64)
+    }
+
+    /// Returns the wrapping count of the datagrams that the kernel has dropped.
+    pub fn get_drop_count(&self) -> u32 {
+        get_drop_count(self.as_fd()).unwrap_or(0)
+    }
+
+    /// Replaces the filter of this socket, which has the family of `address`.
+    pub fn attach_filter(&self, filter: &SourceFilter, address: SocketAddr) -> io::Result<()> {
+        filter.attach(self.as_fd(), address.is_ipv4())
+    }
+
+    pub fn detach_filter(&self) {
+        // It fails if the socket has none.
+        let _ = self.0.socket.detach_filter();
     }
 
     /// Sends `datagrams` from `source_ip` with one system call. Returns how many were sent, or the

@@ -158,6 +158,7 @@ pub enum Command {
     UpdateOutbound(#[serde(with = "As::<Stored>")] splice_api::OutboundUpdate),
     Ban(crate::BanCommand),
     NodeToken(crate::NodeTokenCommand),
+    Flow(crate::FlowCommand),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

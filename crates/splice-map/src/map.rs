@@ -29,6 +29,7 @@ pub struct RouteMap {
     pub(crate) group_changes: ChangeLogs<ServiceId>,
     pub(crate) host_changes: ChangeLogs<InstanceId>,
     pub(crate) ban_changes: ChangeLogs<splice_api::BanKey>,
+    pub(crate) flow_changes: ChangeLogs<splice_api::FlowRecord>,
 }
 
 /// What watchers could see of a service before a change.
@@ -80,7 +81,8 @@ impl RouteMap {
         let group_changes = ChangeLogs::new(cluster.version);
         let host_changes = ChangeLogs::new(cluster.version);
         let ban_changes = ChangeLogs::new(cluster.version);
-        Self { cluster, services, index, ban_changes, group_changes, host_changes }
+        let flow_changes = ChangeLogs::new(cluster.version);
+        Self { cluster, services, index, flow_changes, ban_changes, group_changes, host_changes }
     }
 
     /// Makes the next event of every gateway and agent a snapshot.
@@ -88,6 +90,7 @@ impl RouteMap {
         self.group_changes = ChangeLogs::new(self.version());
         self.host_changes = ChangeLogs::new(self.version());
         self.ban_changes = ChangeLogs::new(self.version());
+        self.flow_changes = ChangeLogs::new(self.version());
     }
 
     pub(crate) fn find_service(&self, name: &str) -> Result<&ServiceRecord, ApiError> {

@@ -41,6 +41,7 @@ impl RouteMap {
         else {
             view.group = Some(self.describe_group(group));
             view.bans = self.get_ban_changes(None);
+            view.former_flows = self.get_former_flow_changes(group_name, None);
             view.services = (self.services.values())
                 .filter(|service| !service.is_deleted && service.spec.group_name() == group_name)
                 .map(|service| describe_gateway_service(service, &self.cluster))
@@ -54,6 +55,7 @@ impl RouteMap {
         view.group =
             (Some(self.get_settings_version()) > since).then(|| self.describe_group(group));
         view.bans = self.get_ban_changes(since);
+        view.former_flows = self.get_former_flow_changes(group_name, since);
         for service_id in changes {
             view.fences.extend(self.services.get(&service_id).and_then(|it| it.describe_fence()));
             match self.services.get(&service_id).filter(|service| !service.is_deleted) {

@@ -29,6 +29,7 @@ mod cluster;
 mod dashboard;
 mod diagnostics;
 mod evacuations;
+mod flows;
 mod issuance;
 mod keys;
 mod moves;
@@ -178,6 +179,7 @@ fn register_endpoints() -> Registry {
             Post GATEWAY_TICKET_KEYS nodes::exchange_ticket_keys, "Exchange session ticket keys";
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
             Post GATEWAY_LOAD affinity::record_gateway_load, "Report each service's traffic";
+            Post GATEWAY_FLOWS flows::record_flows, "Record the changes of UDP flows";
             Post GATEWAY_EVENTS diagnostics::record_gateway_events, "Report stalls and resets";
             Post GATEWAY_STOP nodes::confirm_gateway_stop, "Confirm the exit of an incarnation";
             Post GATEWAY_INVENTORY nodes::record_gateway_inventory, "List routes after a restore";

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Destination, Service,
     admission::{Source, check_source_share},
+    prefix_limits::PrefixPermit,
     rate::Rate,
 };
 
@@ -42,6 +43,20 @@ pub(super) struct Grant {
     pub destination: Destination,
     /// The flow that must be removed for it.
     pub evicted_key: Option<FlowKey>,
+    pub prefix_permit: Option<Box<PrefixPermit>>,
+}
+
+/// Why a datagram opens no flow.
+pub(super) enum Denial {
+    Drop(DropReason),
+    /// The map binds its client to this earlier owner of the address.
+    FormerOwner(ServiceId),
+}
+
+impl From<DropReason> for Denial {
+    fn from(reason: DropReason) -> Self {
+        Self::Drop(reason)
+    }
 }
 
 /// The flows of one service on one port.
@@ -65,7 +80,7 @@ impl FlowAdmission {
         path: FlowPath,
         ended_flow: Option<&Flow>,
         now: Instant,
-    ) -> Result<Grant, DropReason> {
+    ) -> Result<Grant, Denial> {
         let FlowPath { client_address, public_address } = path;
         let FlowResources { options, directory, admission, flows, .. } = &*self.resources;
         let is_unicast = |ip: IpAddr| !(ip.is_unspecified() || ip.is_multicast());
@@ -73,19 +88,25 @@ impl FlowAdmission {
             || client_address == public_address
             || !(is_unicast(client_address.ip()) && is_unicast(public_address.ip()))
         {
-            return Err(DropReason::InvalidSource);
+            return Err(DropReason::InvalidSource.into());
         }
         let mut destination = Destination::from_address(Scheme::Udp, public_address);
         let service = directory.route_destination(&mut destination).ok().map(|it| it.service);
-        if ended_flow.is_some_and(|it| Some(it.service_id) != service.as_ref().map(|it| it.id)) {
-            return Err(DropReason::FormerOwner);
+        let owner_id = service.as_ref().map(|it| it.id);
+        if ended_flow.is_some_and(|it| Some(it.service_id) != owner_id) {
+            return Err(DropReason::FormerOwner.into());
+        }
+        if ended_flow.is_none()
+            && let Some(service_id) = directory.flow_records.find_former_owner(path, owner_id)
+        {
+            return Err(Denial::FormerOwner(service_id));
         }
         let service = service.ok_or(DropReason::NoService)?;
         if directory.bans.is_banned(client_address.ip(), Some(service.id)) {
-            return Err(DropReason::Banned);
+            return Err(DropReason::Banned.into());
         }
         if !admission.is_accepting() {
-            return Err(DropReason::Draining);
+            return Err(DropReason::Draining.into());
         }
 
         let (group_key, empty_group) = ((service.id, public_address.port()), Group::default());
@@ -103,14 +124,17 @@ impl FlowAdmission {
             true => None,
             false => Some(group.unconfirmed_flows.first().ok_or(DropReason::FlowLimit)?.1),
         };
+        let rate_per_s = options.new_flows_per_source_per_s;
+        let mut source_rate = *self.get_source_rate(path, service.id);
         if ended_flow.is_none_or(|flow| flow.return_path != ReturnPath::Confirmed) {
-            let rate_per_s = options.new_flows_per_source_per_s;
-            let rate = self.get_source_rate(path, service.id);
-            *rate =
-                rate.add_event(rate_per_s, BURST_DURATION, now).ok_or(DropReason::SourceRate)?;
+            source_rate = (source_rate.add_event(rate_per_s, BURST_DURATION, now))
+                .ok_or(DropReason::SourceRate)?;
         }
+        let prefix_permit = (self.resources.admission.admit_flow(client_address.ip(), now))
+            .map_err(|_| DropReason::PrefixLimit)?;
+        *self.get_source_rate(path, service.id) = source_rate;
         self.groups.entry(group_key).or_default().rate = service_rate;
-        Ok(Grant { service, destination, evicted_key })
+        Ok(Grant { service, destination, evicted_key, prefix_permit })
     }
 
     pub fn add_flow(&mut self, key: FlowKey, flow: &Flow) {

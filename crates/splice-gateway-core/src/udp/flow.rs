@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Instant};
 
 use serde::{Deserialize, Serialize};
+use splice_api::{FlowBinding, FlowStatus};
 use splice_proto::{
     budget::{Pool, Reservation},
     id::{ServiceId, StreamId},
@@ -10,7 +11,7 @@ use splice_proto::{
 };
 
 use super::FlowPath;
-use crate::{ClientKey, Lease, Permit, StreamKey};
+use crate::{ClientKey, FlowRecords, Lease, Permit, StreamKey, prefix_limits::PrefixPermit};
 
 /// The limit of QUIC, by RFC 9000, section 8.
 const AMPLIFICATION_FACTOR: u32 = 3;
@@ -29,6 +30,8 @@ pub(super) struct Flow {
     pub input_time: Instant,
     /// Its entry among the idle timers. Input does not move that.
     pub timer_deadline: Instant,
+    /// When it was last queued for the map.
+    pub report_time: Instant,
     pub return_path: ReturnPath,
     /// `None` once the flow has ended.
     pub session: Option<Session>,
@@ -47,6 +50,7 @@ pub(super) struct Session {
     /// From the client, and to it.
     pub byte_counts: [u64; 2],
     pub _lease: Lease,
+    pub _prefix_permit: Option<Box<PrefixPermit>>,
 }
 
 /// The evidence that the client's address is its own.
@@ -64,6 +68,25 @@ pub(super) enum ReturnPath {
 pub(super) struct InputQueue {
     pub datagrams: VecDeque<Box<[u8]>>,
     reservation: Reservation,
+}
+
+impl Flow {
+    pub fn get_status(&self) -> FlowStatus {
+        match (&self.session, self.return_path) {
+            (None, _) => FlowStatus::Ended,
+            (_, ReturnPath::Confirmed) => FlowStatus::Open,
+            _ => FlowStatus::Unconfirmed,
+        }
+    }
+
+    /// Queues `status` for the gateway's next report to control.
+    pub fn report_status(&mut self, status: FlowStatus, records: &FlowRecords, now: Instant) {
+        let FlowPath { client_address, public_address } = self.path;
+        let binding = FlowBinding { client_address, public_address, service_id: self.service_id };
+        let is_trusted = self.return_path == ReturnPath::Confirmed || status == FlowStatus::Ended;
+        records.queue_change(binding, status, is_trusted);
+        self.report_time = now;
+    }
 }
 
 impl ReturnPath {
@@ -93,8 +116,21 @@ impl ReturnPath {
 }
 
 impl Session {
-    pub fn new(client: ClientKey, stream: Option<StreamKey>, lease: Lease) -> Self {
-        Self { client, stream, queue: None, is_blocked: false, byte_counts: [0; 2], _lease: lease }
+    pub fn new(
+        client: ClientKey,
+        stream: Option<StreamKey>,
+        lease: Lease,
+        prefix_permit: Option<Box<PrefixPermit>>,
+    ) -> Self {
+        Self {
+            client,
+            stream,
+            queue: None,
+            is_blocked: false,
+            byte_counts: [0; 2],
+            _lease: lease,
+            _prefix_permit: prefix_permit,
+        }
     }
 
     /// Queues `data`, and returns how many datagrams were dropped for that. `reserved_bytes` of

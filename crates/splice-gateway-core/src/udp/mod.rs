@@ -6,6 +6,7 @@
 
 mod admission;
 mod evacuation;
+mod flood;
 mod flow;
 mod table;
 #[cfg(test)]
@@ -19,11 +20,13 @@ use std::{
     time::Duration,
 };
 
+pub use flood::{BACKLOG_FILL, FloodGuard, FlowSummary, GUARD_INTERVAL};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splice_api::Scheme;
 use splice_proto::{budget::Pool, listen::to_wildcard};
 pub use table::FlowTable;
+pub(crate) use table::decrement_count;
 pub use transfer::FlowState;
 
 use crate::{Admission, Counter, Destination, Directory};
@@ -71,6 +74,10 @@ pub enum DropReason {
     SourceRate,
     ServiceRate,
     FlowLimit,
+    /// The source exceeds a limit of its prefix.
+    PrefixLimit,
+    /// The kernel dropped it, because the socket was flooded.
+    Overload,
     /// A newer datagram displaced it while the service was behind, or its flow ended meanwhile.
     QueueOverflow,
     /// A reply exceeded what an unconfirmed flow may receive.

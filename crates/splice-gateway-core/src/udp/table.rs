@@ -11,7 +11,7 @@ use std::{
 
 use hashbrown::HashTable;
 use slotmap::{SecondaryMap, SlotMap};
-use splice_api::Scheme;
+use splice_api::{FLOW_RENEWAL_INTERVAL, FlowStatus, Scheme};
 use splice_proto::{
     frame::{AbortReason, MAX_PAYLOAD_BYTES},
     id::ServiceId,
@@ -20,8 +20,8 @@ use splice_proto::{
 use strum::{EnumCount, IntoEnumIterator};
 
 use super::{
-    DropReason, FlowPath, FlowResources,
-    admission::{FlowAdmission, Grant},
+    DropReason, FlowPath, FlowResources, FlowSummary,
+    admission::{Denial, FlowAdmission, Grant},
     flow::{Flow, FlowKey, ReturnPath, Session},
 };
 use crate::{ClientEvent, ClientKey, CloseReason, Destination, MapUpdate, WorkerCore};
@@ -187,12 +187,30 @@ impl<L: Copy> FlowTable<L> {
                 self.remove_flow(key, CloseReason::IdleTimeout, core);
             } else {
                 self.idle_timers.insert((flow.timer_deadline, key));
+                let status = flow.get_status();
+                if status != FlowStatus::Open || flow.report_time + FLOW_RENEWAL_INTERVAL <= now {
+                    self.report_flow(key, now);
+                }
             }
         }
         if self.retry_time.is_none_or(|time| time <= now) {
             while self.retry_blocked_flows(core) {}
             self.retry_time = (!self.blocked_clients.is_empty()).then(|| now + RETRY_INTERVAL);
         }
+    }
+
+    pub fn get_start_time(&self, path: FlowPath) -> Option<Instant> {
+        Some(self.flows[self.find_flow(path)?].start_time)
+    }
+
+    /// Returns every flow, with its public address.
+    pub fn iter_summaries(&self) -> impl Iterator<Item = (SocketAddr, FlowSummary)> {
+        self.flows.values().map(|flow @ &Flow { path, start_time, .. }| {
+            let is_established =
+                flow.input_time > start_time || flow.get_status() != FlowStatus::Unconfirmed;
+            let client_address = path.client_address;
+            (path.public_address, FlowSummary { client_address, start_time, is_established })
+        })
     }
 
     /// Returns when [`Self::advance_flows`] is due.
@@ -229,23 +247,40 @@ impl<L: Copy> FlowTable<L> {
         core: &mut WorkerCore<L>,
     ) -> Result<FlowKey, DropReason> {
         let (now, ended_flow) = (core.now(), ended_key.map(|key| &self.flows[key]));
-        let Grant { service, destination, evicted_key } =
-            self.admission.admit_flow(path, ended_flow, now)?;
-        let key = ended_key.unwrap_or_else(|| {
-            let reply_allowance = self.resources.options.unconfirmed_reply_bytes;
-            let return_path = ReturnPath::Unconfirmed { reply_allowance, has_reply: false };
-            self.insert_flow(path, service.id, return_path, [now; 2])
-        });
+        let reply_allowance = self.resources.options.unconfirmed_reply_bytes;
+        let return_path = ReturnPath::Unconfirmed { reply_allowance, has_reply: false };
+        let Grant { service, destination, evicted_key, prefix_permit } =
+            match self.admission.admit_flow(path, ended_flow, now) {
+                Ok(grant) => grant,
+                Err(Denial::Drop(reason)) => return Err(reason),
+                Err(Denial::FormerOwner(service_id)) => {
+                    // From here on this gateway measures the client's silence, and renews the record.
+                    if self.resources.count_flows() < self.resources.options.max_flows {
+                        let key = self.insert_flow(path, service_id, return_path, [now; 2]);
+                        self.report_flow(key, now);
+                    }
+                    return Err(DropReason::FormerOwner);
+                }
+            };
+        let key =
+            ended_key.unwrap_or_else(|| self.insert_flow(path, service.id, return_path, [now; 2]));
         if let Some(key) = evicted_key {
             self.remove_flow(key, CloseReason::FlowEvicted, core);
         }
         let client = core.add_client(Scheme::Udp, path.client_address, None, self.create_leg);
         let lease = service.create_lease(core.worker_index());
-        self.flows[key].session = Some(Session::new(client, None, lease));
+        self.flows[key].session = Some(Session::new(client, None, lease, prefix_permit));
+        self.report_flow(key, now);
         self.keys_by_client.insert(client, key);
         let info = destination.describe_connection(path.client_address).into();
         core.open_client(client, &service, info, destination.create_stamp(service.id));
         Ok(key)
+    }
+
+    /// Queues the flow's status for the map.
+    pub(super) fn report_flow(&mut self, key: FlowKey, now: Instant) {
+        let flow = &mut self.flows[key];
+        flow.report_status(flow.get_status(), &self.resources.directory.flow_records, now);
     }
 
     /// Adds a flow that has no session yet.
@@ -263,6 +298,7 @@ impl<L: Copy> FlowTable<L> {
             start_time,
             input_time,
             timer_deadline,
+            report_time: start_time,
             return_path,
             session: None,
             _permit: self.resources.flows.acquire_permit(),
@@ -293,6 +329,8 @@ impl<L: Copy> FlowTable<L> {
         core: &mut WorkerCore<L>,
     ) {
         self.end_session(key, reason, core);
+        let records = &self.resources.directory.flow_records;
+        self.flows[key].report_status(FlowStatus::Removed, records, core.now());
         self.forget_flow(key);
     }
 
@@ -329,6 +367,11 @@ impl<L: Copy> FlowTable<L> {
         let flow = &mut self.flows[key];
         if flow.return_path.record_input(data.len()) {
             self.admission.confirm_flow(key, flow);
+            flow.report_status(
+                FlowStatus::Open,
+                &self.resources.directory.flow_records,
+                core.now(),
+            );
         }
         let Some(session) = &mut flow.session else { return };
         session.byte_counts[0] += data.len() as u64;
@@ -388,7 +431,7 @@ impl<L: Copy> FlowTable<L> {
 }
 
 /// Returns whether the count has reached 0, which removes it.
-fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> bool {
+pub(crate) fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> bool {
     let Some(count) = counts.get_mut(&key) else { return false };
     *count -= 1;
     *count == 0 && counts.remove(&key).is_some()

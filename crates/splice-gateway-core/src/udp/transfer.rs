@@ -52,8 +52,9 @@ impl<L: Copy> FlowTable<L> {
     ) {
         let times = [state.age, state.idle_time].map(|it| now.checked_sub(it).unwrap_or(now));
         let key = self.insert_flow(state.path, state.service_id, state.return_path, times);
-        let Some((client, stream, lease)) = client else { return };
-        let mut session = Session::new(client, stream, lease);
+        let Some((client, stream, lease)) = client else { return self.report_flow(key, now) };
+        let permit = self.resources.admission.inherit_flow(state.path.client_address.ip(), now);
+        let mut session = Session::new(client, stream, lease, permit);
         session.byte_counts = state.byte_counts;
         for data in &state.queued_datagrams {
             let dropped_count = session.queue_datagram(data, &self.resources.queue_pool, 0);
@@ -62,6 +63,7 @@ impl<L: Copy> FlowTable<L> {
         self.flows[key].session = Some(session);
         self.keys_by_client.insert(client, key);
         self.schedule_retry(key);
+        self.report_flow(key, now);
     }
 }
 

@@ -71,6 +71,8 @@ impl SocketKey {
 struct BoundAddress {
     /// How many URLs of each service need the socket.
     url_counts: HashMap<ServiceId, usize>,
+    /// How many listen addresses with former flows need it, to notice that their clients still send.
+    former_address_count: usize,
     state: State,
 }
 
@@ -117,6 +119,13 @@ impl Listeners {
         match change {
             UrlChange::Added(url, service) => self.add_url(&url, service),
             UrlChange::Removed(url, service) => self.remove_url(&url, service),
+            UrlChange::FormerFlows { address, is_present } => {
+                for key in self.list_address_keys(SocketKind::Udp, address) {
+                    let count = &mut self.sockets.entry(key).or_default().former_address_count;
+                    *count = count.saturating_add_signed(if is_present { 1 } else { -1 });
+                    self.unsettled_keys.insert(key);
+                }
+            }
         }
     }
 
@@ -158,6 +167,7 @@ impl Listeners {
             // close before its first bind, and are bound again if that fails or once it closes.
             for covered_key in self.list_covered_keys(key) {
                 if matches!(socket.state, State::Unbound)
+                    && !socket.url_counts.is_empty()
                     && let Some(covered) = self.sockets.get_mut(&covered_key)
                 {
                     let state = std::mem::take(&mut covered.state);
@@ -166,12 +176,7 @@ impl Listeners {
                 keys.insert(covered_key);
             }
             if socket.url_counts.is_empty() {
-                if matches!(socket.state, State::Udp(_)) && self.should_linger(key) {
-                    self.lingering_keys.insert(key);
-                    self.sockets.insert(key, socket);
-                } else {
-                    self.free_address(socket.state);
-                }
+                self.retire_socket(key, socket);
                 continue;
             }
             if self.is_bound(key.to_wildcard())
@@ -266,7 +271,7 @@ impl Listeners {
     pub(super) fn list_errors(&self) -> Vec<ListenError> {
         let failures =
             self.unsettled_keys.iter().filter_map(|key| match self.sockets.get(key)? {
-                BoundAddress { url_counts, state: State::Failed(message) } => {
+                BoundAddress { url_counts, state: State::Failed(message), .. } => {
                     Some((url_counts, message))
                 }
                 _ => None,
@@ -293,16 +298,33 @@ impl Listeners {
         later_keys.take_while(|key| key.to_wildcard() == wildcard).collect()
     }
 
-    /// Returns whether the socket `key` has flows, and no QUIC URL needs its address.
-    fn should_linger(&self, key: SocketKey) -> bool {
+    /// Closes a socket that no URL needs, unless the clients of a former owner may still send to it.
+    fn retire_socket(&mut self, key: SocketKey, mut socket: BoundAddress) {
+        let is_bound = matches!(socket.state, State::Udp(_));
+        let has_former_flows = socket.former_address_count > 0;
+        let should_linger = (has_former_flows || is_bound && self.udp.flows.has_flows(key.address))
+            && !self.is_needed_for_quic(key);
+        if !(should_linger && is_bound) {
+            self.free_address(std::mem::take(&mut socket.state));
+        }
+        if should_linger && !is_bound && !self.is_bound(key.to_wildcard()) {
+            socket.state = self.bind_socket(key).unwrap_or_default();
+        }
+        if should_linger || has_former_flows {
+            self.lingering_keys.insert(key);
+            self.sockets.insert(key, socket);
+        }
+    }
+
+    /// Returns whether a QUIC URL needs the address of the socket `key`.
+    fn is_needed_for_quic(&self, key: SocketKey) -> bool {
         let quic_key = SocketKey { kind: SocketKind::Quic, ..key };
         let is_needed = |other: &SocketKey| {
             let is_overlapping = [quic_key, quic_key.to_wildcard()].contains(other);
             (is_overlapping || other.to_wildcard() == quic_key)
                 && !self.sockets[other].url_counts.is_empty()
         };
-        self.udp.flows.has_flows(key.address)
-            && !self.list_covered_keys(quic_key.to_wildcard()).iter().any(is_needed)
+        self.list_covered_keys(quic_key.to_wildcard()).iter().any(is_needed)
     }
 
     fn is_bound(&self, key: SocketKey) -> bool {
@@ -342,15 +364,19 @@ impl Listeners {
     }
 
     fn list_keys(&self, url: &ListenUrl) -> Vec<SocketKey> {
-        let addresses = if self.config.bind_wildcard {
-            vec![to_wildcard(url.get_address())]
-        } else {
-            self.directory.resolve_address(url.get_address())
-        };
         let kind = match url.scheme {
             Scheme::Udp => SocketKind::Udp,
             scheme if scheme.is_quic() => SocketKind::Quic,
             _ => SocketKind::Tcp,
+        };
+        self.list_address_keys(kind, url.get_address())
+    }
+
+    fn list_address_keys(&self, kind: SocketKind, address: SocketAddr) -> Vec<SocketKey> {
+        let addresses = if self.config.bind_wildcard {
+            vec![to_wildcard(address)]
+        } else {
+            self.directory.resolve_address(address)
         };
         addresses.into_iter().map(|address| SocketKey::new(kind, address)).collect()
     }

@@ -164,6 +164,7 @@ pub(crate) async fn run_control_thread(
             result = evacuation::serve_peer_port(peer_listener, &session, &data_path) => return result,
             () = session.send_heartbeats() => None,
             () = session.report_load() => None,
+            () = session.report_flows() => None,
             () = session.check_map_periodically() => None,
             () = session.relay_refusals() => None,
             () = session.exchange_routes() => None,
@@ -250,6 +251,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         metrics.budget_peak_bytes.set(metrics.budget_peak_bytes.get().max(used_bytes));
         metrics.connections.set(session.count_connections() as i64);
         metrics.udp_flows.set(data_path.udp.flows.count_flows() as i64);
+        metrics.udp_former_flows.set(data_path.directory.flow_records.count_former_flows() as i64);
         metrics.outbound_connections.set(data_path.outbound.count_all_legs() as i64);
         metrics.available_descriptors.set(admission.count_available_descriptors() as i64);
         metrics.handshakes.set(admission.tcp_handshakes.get_count() as i64);

@@ -1,5 +1,6 @@
 //! The gateway's session with the control plane: registration, watch and heartbeats.
 
+mod flow_reports;
 mod map_checks;
 mod peer_routes;
 mod upgrade;

@@ -1,6 +1,7 @@
 //! The driver of `udp://` listeners: their sockets, around the core's `FlowTable`.
 
 mod diversion;
+mod flood_guards;
 mod output;
 mod socket;
 mod transfer;
@@ -19,16 +20,16 @@ use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 use splice_gateway_core::{
     ClientKey,
-    udp::{DropReason, FlowPath, FlowResources, FlowTable},
+    udp::{DropReason, FlowResources, FlowTable},
 };
 use splice_io::udp::ReceiveBatch;
 use splice_proto::{listen::to_wildcard, tunnel::Event};
 
-use self::output::Output;
 pub(crate) use self::{
     diversion::Diversion,
     socket::{Listener, UdpResources},
 };
+use self::{flood_guards::FloodGuards, output::Output};
 use crate::{
     leg::{Core, Leg},
     metrics::Metrics,
@@ -48,6 +49,7 @@ pub(crate) struct UdpDriver {
     /// Allocated for the first datagram.
     batch: Option<ReceiveBatch>,
     output: Output,
+    flood_guards: FloodGuards,
     /// By the public ports that an evacuation has taken.
     diversions: FxHashMap<u16, Diversion>,
     received_count: u64,
@@ -64,6 +66,7 @@ impl UdpDriver {
             readable_keys: VecDeque::new(),
             batch: None,
             output: Output::default(),
+            flood_guards: FloodGuards::default(),
             diversions: FxHashMap::default(),
             received_count: 0,
             sent_count: 0,
@@ -74,6 +77,8 @@ impl UdpDriver {
         self.listeners.retain(|_, (other, _)| other.strong_count() > 0);
         self.keys_by_address.retain(|_, key| self.listeners.contains_key(*key));
         let Some(open) = listener.upgrade() else { return };
+        // A predecessor's filter would outlast a flood if that process died.
+        open.socket.detach_filter();
         let key = self.listeners.insert((listener, false));
         self.keys_by_address.insert(open.address, key);
         if let Err(error) = open.socket.register(&self.registry, Source::UdpListener(key).into()) {
@@ -111,14 +116,20 @@ impl UdpDriver {
             }
         }
         self.flows.advance_flows(core);
+        self.flood_guards.advance_guards(&mut self.flows, core.now());
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let input = (!self.readable_keys.is_empty()).then_some(now);
-        [input, self.output.get_deadline(now), self.flows.get_deadline(now)]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            input,
+            self.output.get_deadline(now),
+            self.flood_guards.get_deadline(),
+            self.flows.get_deadline(now),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub(crate) fn publish_statistics(&mut self, metrics: &Metrics) {
@@ -130,15 +141,14 @@ impl UdpDriver {
     }
 
     /// Returns whether more datagrams may be queued.
-    fn read_socket(&mut self, listener: &Listener, core: &mut Core) -> bool {
+    fn read_socket(&mut self, listener: &Arc<Listener>, core: &mut Core) -> bool {
         let batch = self.batch.get_or_insert_default();
         let diversion = self.diversions.get(&listener.address.port());
         (0..MAX_BATCH_COUNT).all(|_| {
             let has_more = listener.socket.receive_batch(batch);
+            self.flood_guards.record_batch(listener, batch, has_more, &self.flows, core.now());
             for (metadata, data) in batch.iter_datagrams() {
-                let mut public_address = listener.address;
-                public_address.set_ip(metadata.dst_ip.unwrap_or(public_address.ip()));
-                let path = FlowPath { client_address: metadata.addr, public_address };
+                let path = listener.build_path(metadata.addr, metadata.dst_ip);
                 if diversion.is_some_and(|it| it.divert_datagram(path, data)) {
                     continue;
                 }

@@ -17,6 +17,7 @@ impl UdpDriver {
     pub(crate) fn release_listeners(&mut self, listeners: Vec<Arc<Listener>>) {
         // The registration would outlive this process's descriptor.
         listeners.iter().for_each(|listener| _ = listener.socket.deregister(&self.registry));
+        self.flood_guards.remove_filters();
         self.listeners.clear();
         self.keys_by_address.clear();
         self.flows.release_flows();

@@ -28,6 +28,7 @@ impl RouteMap {
         self.cluster.policy.next_round_at_ms.iter_mut().for_each(visit);
         self.cluster.bans.visit_timers(visit);
         self.cluster.node_tokens.visit_timers(visit);
+        self.cluster.flows.visit_timers(visit);
         for watch in self.cluster.watches.values_mut().chain(self.cluster.late_watches.values_mut())
         {
             watch.activated_at_ms.iter_mut().chain(&mut watch.passed_at_ms).for_each(visit);

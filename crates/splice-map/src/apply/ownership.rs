@@ -46,6 +46,9 @@ impl RouteMap {
                 pending_urls.push(pending);
             }
         }
+        for url in previous.urls.iter().filter(|url| !urls.contains(url)) {
+            self.record_former_flows(service_id, url);
+        }
         self.update_service(service_id, |service, _| {
             service.record_deletion_state(previous.placements, version);
             for url in previous.urls.iter().filter(|url| !urls.contains(url)) {
@@ -109,6 +112,7 @@ impl RouteMap {
             .copied()
             .collect();
         for id in loser_ids {
+            self.record_former_flows(id, url);
             self.update_service(id, |loser, cluster| {
                 loser.record_loss(url, false, cluster.version)
             });

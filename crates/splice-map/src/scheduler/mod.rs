@@ -309,7 +309,9 @@ impl Scheduler {
         }
         let expiry = (should_check_liveness && map.cluster.bans.is_expiry_due(now_ms))
             .then_some(Command::Ban(crate::BanCommand::Expire));
-        decisions.into_iter().map(Command::Schedule).chain(expiry).collect()
+        let flow_expiry = (should_check_liveness && map.cluster.flows.is_expiry_due(now_ms))
+            .then_some(Command::Flow(crate::FlowCommand::Expire));
+        decisions.into_iter().map(Command::Schedule).chain(expiry).chain(flow_expiry).collect()
     }
 
     fn observe<'a>(&'a self, map: &'a RouteMap, now_ms: u64) -> Observation<'a> {

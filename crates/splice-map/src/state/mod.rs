@@ -120,6 +120,8 @@ pub(crate) struct Cluster {
     pub bans: crate::bans::Bans,
     #[serde(with = "As::<crate::Since5>")]
     pub node_tokens: crate::node_tokens::NodeTokens,
+    #[serde(with = "As::<crate::Since5>")]
+    pub flows: crate::flows::Flows,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

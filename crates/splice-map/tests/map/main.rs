@@ -11,6 +11,7 @@ mod external_moves;
 mod failed_builds;
 mod finish;
 mod fleet;
+mod flows;
 mod formats;
 mod handover;
 mod health;

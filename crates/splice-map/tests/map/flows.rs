@@ -1,0 +1,76 @@
+//! Gateways learn of a UDP flow in the commit in which its service loses the address.
+
+use splice_api::*;
+use splice_map::{Command, FlowCommand, RouteMap};
+use splice_proto::id::Incarnation;
+
+use crate::fleet::*;
+
+const IDLE_TIMEOUT_MS: u64 = 1_000;
+const SHORT_LEASE_MS: u64 = 2 * IDLE_TIMEOUT_MS + 10_000;
+
+/// Returns a fleet whose service `first` has `url`, and a flow of that service at 192.0.2.1:7000.
+fn create_fleet(url: &str) -> (Fleet, FlowBinding) {
+    let mut fleet = Fleet::with_hosts(2, Default::default());
+    fleet.apply(Command::CreateService(build_spec("first", url))).unwrap();
+    fleet.run_until_idle();
+    let [client_address, public_address] =
+        ["198.51.100.7:1", "192.0.2.1:7000"].map(|it| it.parse().unwrap());
+    let service_id = fleet.get_service("first").service_id;
+    (fleet, FlowBinding { client_address, public_address, service_id })
+}
+
+fn report_flow(fleet: &mut Fleet, binding: FlowBinding, status: FlowStatus) {
+    let (incarnation, flows) = (Incarnation(1), vec![(binding, status)]);
+    let report = FlowReport { incarnation, idle_timeout_ms: IDLE_TIMEOUT_MS, flows };
+    fleet.apply(Command::Flow(FlowCommand::Report { gateway: "g0".into(), report })).unwrap();
+}
+
+/// Returns `is_wildcard` of each former flow, as a node that has loaded a snapshot has it.
+fn list_former_flows(fleet: &Fleet) -> Vec<bool> {
+    let map = RouteMap::decode_snapshot(&fleet.map.encode_snapshot()).unwrap();
+    let flows = unwrap_snapshot(map.watch_gateway("g1", None)).former_flows.added;
+    flows.iter().map(|flow| flow.is_wildcard).collect()
+}
+
+#[test]
+fn every_kind_of_loss_publishes_a_flow_whenever_it_is_reported() {
+    let update = ServiceUpdate {
+        listen: Some(vec!["udp://0.0.0.0:1".parse().unwrap()]),
+        ..Default::default()
+    };
+    for loss in [
+        build_deletion("first"),
+        Command::UpdateService { name: "first".into(), update },
+        Command::CreateService(build_spec("second", "udp://192.0.2.1:7000")),
+    ] {
+        let (mut fleet, binding) = create_fleet("udp://0.0.0.0:7000");
+        report_flow(&mut fleet, binding, FlowStatus::Open);
+        fleet.run_for(2 * SHORT_LEASE_MS);
+        assert!(list_former_flows(&fleet).is_empty());
+        let since = Some(fleet.map.version());
+        fleet.apply(loss).unwrap();
+        let Ok(WatchEvent::Delta { view, .. }) = fleet.map.watch_gateway("g1", since) else {
+            panic!("expected a delta");
+        };
+        assert_eq!(view.former_flows.added[0].record.binding, binding);
+        report_flow(&mut fleet, binding, FlowStatus::Removed);
+        assert!(list_former_flows(&fleet).is_empty());
+        report_flow(&mut fleet, binding, FlowStatus::Open);
+        assert_eq!(list_former_flows(&fleet), [true]);
+    }
+}
+
+#[test]
+fn former_flow_expires_unless_it_is_renewed() {
+    let (mut fleet, binding) = create_fleet("udp://192.0.2.1:7000");
+    report_flow(&mut fleet, binding, FlowStatus::Open);
+    fleet.apply(build_deletion("first")).unwrap();
+    for _ in 0..3 {
+        fleet.run_for(SHORT_LEASE_MS - 1_000);
+        assert_eq!(list_former_flows(&fleet), [false]);
+        report_flow(&mut fleet, binding, FlowStatus::Ended);
+    }
+    fleet.run_for(SHORT_LEASE_MS + 3_000);
+    assert!(list_former_flows(&fleet).is_empty());
+}

@@ -1,0 +1,97 @@
+"""A finished match's player who keeps sending reaches the port's next owner through no gateway."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, Node, run_dev_cluster, wait_until
+from udp_clients import Player
+
+IDLE_TIMEOUT_S = 3
+# The map keeps a former flow for this long after its last renewal.
+LEASE_S = 2 * IDLE_TIMEOUT_S + 10
+OPTIONS = "--control-nodes=1", "--gateways=2", "--set=gateway.reuse_port=false"
+FORMER_OWNER_METRIC = 'udp_dropped_datagrams_total{reason="former_owner"}'
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_dev_cluster(tmp_path_factory.mktemp("cluster"), *OPTIONS) as running_cluster:
+        yield running_cluster
+
+
+def join_match(cluster: Cluster, name: str) -> tuple[Player, int]:
+    """Return a player of a new service at the first gateway, once the map has its flow."""
+    port, gateway = cluster.create_service(name, "udp")["udp"], cluster.gateways[0]
+    # No earlier test's report is in flight in a process that has just started.
+    restart_gateway(cluster, gateway)
+    player = Player(gateway.public_ip, port)
+    wait_until(player.probe, "the first reply")
+    wait_until(lambda: gateway.read_gateway_metric("udp_flow_records_total"), "the flow's record")
+    return player, port
+
+
+def restart_gateway(cluster: Cluster, gateway: Node) -> None:
+    gateway.kill()
+    start_gateway(cluster, gateway)
+
+
+def start_gateway(cluster: Cluster, gateway: Node) -> None:
+    cluster.restart_node(gateway)
+    wait_until(gateway.is_ready, "the gateway's restart")
+
+
+def check_exclusion(player: Player, gateway: Node, port: int, next_owner: str) -> None:
+    """Check that `gateway` serves a new player, and drops the datagrams of `player`."""
+    with Player(gateway.public_ip, port) as new_player:
+        assert wait_until(new_player.probe, "a new player's reply").service == next_owner
+    player.socket.connect((gateway.public_ip, port))
+    drop_count = gateway.read_gateway_metric(FORMER_OWNER_METRIC)
+
+    def is_dropped() -> bool:
+        reply = player.probe()
+        assert not reply or reply.service != next_owner
+        return gateway.read_gateway_metric(FORMER_OWNER_METRIC) > drop_count
+
+    wait_until(is_dropped, "a dropped datagram")
+
+
+@pytest.mark.parametrize("crash", ["before", "after"])
+def test_former_player_stays_out_after_a_crash_and_through_another_gateway(
+    cluster: Cluster, crash: str
+) -> None:
+    player, port = join_match(cluster, f"first-{crash}")
+    with player:
+        if crash == "before":
+            cluster.gateways[0].kill()
+        cluster.run_command("service", "delete", f"first-{crash}")
+        cluster.create_ledger(f"second-{crash}", f"udp://0.0.0.0:{port}")
+        if crash == "after":
+            cluster.gateways[0].kill()
+        start_gateway(cluster, cluster.gateways[0])
+        for gateway in cluster.gateways:
+            check_exclusion(player, gateway, port, f"second-{crash}")
+
+
+def test_restarted_gateway_hears_a_former_player_until_its_silence(tmp_path: Path) -> None:
+    option = f"--set=gateway.udp.idle_timeout_ms={IDLE_TIMEOUT_S * 1000}"
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS, option) as cluster:
+        (player, port), (gateway, other_gateway) = join_match(cluster, "first"), cluster.gateways
+        with player, player.keep_sending():
+            cluster.run_command("service", "delete", "first")
+            restart_gateway(cluster, gateway)
+            # The port has no owner for longer than the first record lasts.
+            time.sleep(LEASE_S + 3)
+            cluster.create_ledger("second", f"udp://0.0.0.0:{port}")
+            for it in other_gateway, gateway:
+                check_exclusion(player, it, port, "second")
+            address = player.socket.getsockname()
+        wait_until(lambda: not has_flows_or_records(cluster), "the flows to expire")
+        with Player(gateway.public_ip, port, *address) as returning_player:
+            assert returning_player.exchange().service == "second"
+
+
+def has_flows_or_records(cluster: Cluster) -> bool:
+    return any(cluster.sum_gateway_metric(name) for name in ("udp_flows", "udp_former_flows"))
