@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import random
+import socket
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cluster import Node, wait_until
 from faults.history import QUIC_KINDS, Session, TimedMessage, is_reply
@@ -23,6 +24,8 @@ STREAM_PAYLOAD_SIZES = [16] * 20 + [600] * 9 + [20_000]
 DATAGRAM_PAYLOAD_SIZES = [16, 100]
 MAX_UNANSWERED_REQUESTS = 100
 BACKLOG_PAYLOAD_BYTES = 1_000_000
+# A UDP session that is ending sends another datagram if its last has no reply for this long.
+LAST_REPLY_TIMEOUT_S = 1
 
 
 @dataclass
@@ -110,11 +113,55 @@ class BackloggedClient(Client):
         await super()._receive_messages(session, transport)
 
 
+@dataclass
+class UdpClient(Client):
+    """Sends numbered datagrams whether or not they are answered. Each session has its own port."""
+
+    # They stay open, so that no session gets an earlier one's port, and with it its flow.
+    sockets: list[socket.socket] = field(default_factory=list)
+
+    async def run_sessions(self) -> None:
+        try:
+            await super().run_sessions()
+        finally:
+            for client in self.sockets:
+                client.close()
+
+    async def _run_session(self, session: Session) -> None:
+        self.sockets.append(client := socket.socket(type=socket.SOCK_DGRAM))
+        client.setblocking(False)
+        client.connect((self.gateway.public_ip, self.service.endpoint.ports["udp"]))
+        loop, generator = asyncio.get_running_loop(), random.Random(session.name)
+        loop.add_reader(client, self._receive_reply, session, client)
+        try:
+            while True:
+                is_ending = len(session.sent) >= 2 and (self.is_stopping or self.is_short_lived)
+                last_reply = session.received[-1].data if session.received else b""
+                if is_ending and last_reply.endswith(session.sent[-1].data):
+                    return
+                if not is_ending or time.monotonic() > session.sent[-1].time + LAST_REPLY_TIMEOUT_S:
+                    request = f"{session.name} {len(session.sent)}".encode()
+                    send_time = time.monotonic()
+                    with contextlib.suppress(ConnectionRefusedError):
+                        client.send(request)
+                        session.sent.append(TimedMessage(send_time, request))
+                await asyncio.sleep(generator.uniform(0, 2 * SEND_INTERVAL_S))
+        finally:
+            loop.remove_reader(client)
+
+    def _receive_reply(self, session: Session, client: socket.socket) -> None:
+        with contextlib.suppress(BlockingIOError, ConnectionRefusedError):
+            reply = client.recv(65536)
+            session.received.append(TimedMessage(time.monotonic(), reply))
+            send_time = session.sent[int(reply.rpartition(b" ")[2])].time
+            self.progress_time = session.start_time if self.is_short_lived else send_time
+
+
 class Load:
     """For each service and gateway, a client on every scheme, a backlogged and a short-lived one.
 
     Datagrams use only the last gateway, which tests must not pause, because that may drop them.
-    With `schemes`, there are only those, and no datagrams.
+    With `schemes`, there are only those, and no datagrams. A UDP service has only UDP clients.
     """
 
     def __init__(
@@ -125,6 +172,13 @@ class Load:
     ) -> None:
         self.clients: list[Client] = []
         for service in services:
+            if service.is_udp:
+                self.clients += [
+                    UdpClient(service, "udp", gateway, is_short_lived)
+                    for gateway in service.cluster.gateways
+                    for is_short_lived in (False, False, has_short_lived_clients)
+                ]
+                continue
             for gateway in service.cluster.gateways:
                 self.clients += [Client(service, scheme, gateway) for scheme in schemes or SCHEMES]
                 self.clients.append(BackloggedClient(service, "small_buffer", gateway))

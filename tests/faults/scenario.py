@@ -95,13 +95,16 @@ def restore_new_cluster(lab: Lab) -> None:
 
 
 @contextlib.contextmanager
-def run_scenario(directory: Path, io_path: str, *options: str) -> Iterator[Scenario]:
+def run_scenario(
+    directory: Path, io_path: str, *options: str, is_udp: bool = False
+) -> Iterator[Scenario]:
     """After the context, require progress and a move, and check the histories."""
     with (
         run_lab(directory, *LAB_OPTIONS, *IO_PATH_OPTIONS[io_path], *options) as lab,
         create_upgrader(lab.gateways[0]) as upgrader,
     ):
-        service, ledger = RecordedService(lab, "recorded"), LedgerService(lab, "ledger")
+        service = RecordedService(lab, "recorded", is_udp=is_udp)
+        ledger = LedgerService(lab, "ledger", is_udp=is_udp)
         with run_checked_load(service, ledger) as load:
             wait_for_io_path(lab, io_path)
             lab.run_command("reshuffle", "policy", "--interval=1", "--service=ledger")

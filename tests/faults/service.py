@@ -7,6 +7,7 @@ from typing import Any
 from cluster import Cluster, wait_until
 from faults.checks import CLIENT_CHECKS, INSTANCE_CHECKS
 from faults.history import Event, History, RouteVersion
+from faults.udp_checks import UDP_CLIENT_CHECKS, UDP_INSTANCE_CHECKS
 from ledger_clients import SCHEMES, Ledger
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
@@ -15,14 +16,20 @@ FREEZE_TIMEOUT_MS = 3000
 
 
 class LedgerService:
-    """A new service on every scheme that replies like the ledger example, and by default is it."""
+    """A new service that replies like the ledger example, and by default is it.
 
-    def __init__(self, cluster: Cluster, name: str, command: list[str] | None = None) -> None:
+    It has every scheme with connections or, with `is_udp`, only plain UDP.
+    """
+
+    def __init__(
+        self, cluster: Cluster, name: str, command: list[str] | None = None, *, is_udp: bool = False
+    ) -> None:
         self.cluster = cluster
         self.name = name
+        self.is_udp = is_udp
         self.history = History(name)
         self._acknowledged_labels: dict[str, str] = {}
-        ports = cluster.create_service(name, *SCHEMES, command=command)
+        ports = cluster.create_service(name, *(["udp"] if is_udp else SCHEMES), command=command)
         self.endpoint = Ledger(name, ports, cluster.ca_file)
         self.read_route()
 
@@ -42,7 +49,7 @@ class LedgerService:
     def check_history(self) -> None:
         self.read_route()
         assert any(session.received for session in self.history.sessions), "no traffic was recorded"
-        for check in CLIENT_CHECKS:
+        for check in UDP_CLIENT_CHECKS if self.is_udp else CLIENT_CHECKS:
             check(self.history)
 
     def _record_route(self, route: Any) -> Any:
@@ -55,12 +62,14 @@ class LedgerService:
 class RecordedService(LedgerService):
     """A new service that runs recording_service.py."""
 
-    def __init__(self, cluster: Cluster, name: str) -> None:
+    def __init__(self, cluster: Cluster, name: str, *, is_udp: bool = False) -> None:
         self.directory = cluster.directory / "records" / name
         self.directory.mkdir(parents=True)
         script = build_python_command(Path(__file__).with_name("recording_service.py"))
         option = f"--freeze-timeout-ms={FREEZE_TIMEOUT_MS}"
-        super().__init__(cluster, name, wrap_in_sidecar([*script, str(self.directory)], option))
+        super().__init__(
+            cluster, name, wrap_in_sidecar([*script, str(self.directory)], option), is_udp=is_udp
+        )
 
     def arm_breakpoint(self, name: str) -> None:
         (self.directory / f"{name}.armed").touch()
@@ -84,6 +93,6 @@ class RecordedService(LedgerService):
 
     def check_history(self) -> None:
         self.history.events = self.read_events()
-        for check in INSTANCE_CHECKS:
+        for check in UDP_INSTANCE_CHECKS if self.is_udp else INSTANCE_CHECKS:
             check(self.history)
         super().check_history()

@@ -29,12 +29,16 @@ QUICK_CELLS = [
     Cell("stage", "source_and_target", "kill", "short"),
     Cell("staged", "source", "drop_outbound", "short"),
 ]
-CELL_PARAMETERS = [
-    pytest.param(
-        cell, id="-".join(cell), marks=[] if cell in QUICK_CELLS else pytest.mark.full_matrix
-    )
-    for cell in list_cells()
-]
+QUICK_UDP_CELLS = [Cell("staged", "gateway", "kill", "short")]
+
+
+def list_cell_parameters(quick_cells: list[Cell]) -> list[object]:
+    return [
+        pytest.param(
+            cell, id="-".join(cell), marks=[] if cell in quick_cells else pytest.mark.full_matrix
+        )
+        for cell in list_cells()
+    ]
 
 
 def check_availability(
@@ -53,9 +57,19 @@ def check_availability(
         load.wait_for_progress(service)
 
 
-@pytest.mark.parametrize("cell", CELL_PARAMETERS)
+@pytest.mark.parametrize("cell", list_cell_parameters(QUICK_CELLS))
 def test_promises_hold(cell: Cell, io_path: str, tmp_path: Path) -> None:
-    with run_scenario(tmp_path, io_path) as scenario:
+    run_cell(cell, io_path, tmp_path, is_udp=False)
+
+
+@pytest.mark.parametrize("cell", list_cell_parameters(QUICK_UDP_CELLS))
+def test_promises_hold_for_udp(cell: Cell, tmp_path: Path) -> None:
+    """Every I/O path reads plain UDP in the same way."""
+    run_cell(cell, "epoll", tmp_path, is_udp=True)
+
+
+def run_cell(cell: Cell, io_path: str, tmp_path: Path, *, is_udp: bool) -> None:
+    with run_scenario(tmp_path, io_path, is_udp=is_udp) as scenario:
         service, ledger = scenario.service, scenario.ledger
         injector = Injector(scenario.lab, cell)
         ledger.write_label()
