@@ -46,6 +46,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The gateway's core](gateway-core.md)
 - [The gateway's event loop](gateway-event-loop.md)
 - [Flows of plain UDP](udp-flows.md)
+- [UDP floods beyond one core](udp-floods.md)
 - [Sharing a gateway's capacity](gateway-admission.md)
 - [Reconnect waves](reconnect-waves.md)
 - [Moves after a gateway's loss](gateway-loss.md)

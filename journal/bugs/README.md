@@ -119,6 +119,7 @@
 - [A Go `Conn`'s methods deadlocked inside hooks and `Context.Call`](go-conn-deadlocks-in-hooks.md)
 - [A killed helper process left a service that reset all new clients](killed-helper-leaves-half-dead-service.md)
 - [A move lost a DNS answer that was in flight](move-loses-dns-answer.md)
+- [A finished match's player reached the port's next owner](udp-former-owner.md)
 - [Two reasons were unreadable](unreadable-reasons.md)
 - [An unused key from a machine with a fast clock escaped a revocation of its name](fast-clock-key.md)
 - [Agents deleted services' files while a new control cluster waited for its restore](files-deleted-before-restore.md)
@@ -310,6 +311,7 @@
 - [Under the policy, an address could last almost two intervals](policy-two-intervals.md)
 - [A promoted replica never reported the finish that it continued](promoted-replica-never-reported-finish.md)
 - [A forwarded nginx no longer trusted the PROXY header](proxy-header-source.md)
+- [The limits for each prefix did not count UDP flows](prefix-limits-ignored-udp.md)
 - [An aborted step of a move continued in Python if a hook suppressed its cancellation](python-aborted-step-continues.md)
 - [A Python long poll that other code had answered still took a message](python-answered-long-poll.md)
 - [Python handled input of a stream or connection that the service had closed](python-closed-stream-input.md)
