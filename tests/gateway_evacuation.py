@@ -33,10 +33,12 @@ class EvacuationLab:
         self.lab = lab
         self.helpers: list[subprocess.Popen[bytes]] = []
 
-    def create_ledgers(self, count: int, *options: str) -> list[Ledger]:
+    def create_ledgers(
+        self, count: int, *options: str, schemes: Sequence[str] = TCP_SCHEMES
+    ) -> list[Ledger]:
         ledgers = []
         for index in range(count):
-            ports = {scheme: self.lab.allocate_port() for scheme in TCP_SCHEMES}
+            ports = {scheme: self.lab.allocate_port() for scheme in schemes}
             ledgers.append(Ledger(f"ledger-{index}", ports, self.lab.ca_file))
             listen = [f"--listen={scheme}://0.0.0.0:{port}" for scheme, port in ports.items()]
             name = ledgers[-1].name

@@ -35,6 +35,11 @@ class Upgrader:
         previous_pid, self.gateway.pid = self.gateway.pid, successor.pid
         return previous_pid
 
+    def upgrade_without_quic(self) -> int:
+        """Like `upgrade_gateway`, but the QUIC clients stay in the replaced process."""
+        with self.change_config({"quic.inherit_connections": False}):
+            return self.upgrade_gateway()
+
     def expect_failure(self, wrapper: Sequence[str] = ()) -> str:
         """Run a successor that must not commit, and return what both processes logged."""
         log_length = len(self.read_log())

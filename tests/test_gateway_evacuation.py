@@ -203,7 +203,7 @@ def test_refusal_names_every_blocker_and_changes_nothing(machines: EvacuationLab
             other.sendall(b"request\n")
             assert other.recv(1000)
         for message in asyncio.run(evacuate_with_blockers()):
-            assert "1 quic:// connections cannot move yet" in message
+            assert "quic" not in message.lower()
             assert "1 connections use 198.19.0.1" in message
             assert "gateway-2 cannot take the connections: `splice gateway --network-h" in message
     assert "one of the gateways to evacuate" in expect_refusal(machines, "--to=gateway-1")

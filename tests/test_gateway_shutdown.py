@@ -74,7 +74,7 @@ def test_input_in_a_predecessor_outlives_the_shutdown_deadline(cluster: Cluster)
     start_observer(open_client)
     observer_id = start_observer(observer)
     with create_upgrader(gateway) as upgrader:
-        pids = [upgrader.upgrade_gateway(), gateway.pid]
+        pids = [upgrader.upgrade_without_quic(), gateway.pid]
         wait_until(lambda: gateway.read_gateway_metric("connections") == 2, "a report")
         with pause_holder(cluster, SERVICE_NAME):
             client.upload_and_close(client.open_stream(is_unidirectional=True), bytes(20_000))

@@ -99,12 +99,11 @@ def test_busy_and_new_clients_continue_through_upgrades_and_moves(
             while not upgrades.done():
                 await asyncio.to_thread(cluster.run_command, "move", "ledger")
             await asyncio.to_thread(cluster.run_command, "move", "ledger")
-            assert is_process_running(replaced_pids[0]), "it has a QUIC connection"
+            await asyncio.to_thread(wait_for_exit, *replaced_pids)
             end.set()
 
     asyncio.run(run_all())
     assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
-    wait_for_exit(*replaced_pids)
     assert cluster.run_json("gateway", "list")[0]["incarnation"] == registration["incarnation"]
 
 

@@ -139,7 +139,7 @@ def test_fence_waits_for_a_stopped_predecessor(
 ) -> None:
     async def run_client() -> None:
         async with open_client(ledger, upgrader, "quic"):
-            holder, first_pid = cluster.get_holder("ledger"), upgrader.upgrade_gateway()
+            holder, first_pid = cluster.get_holder("ledger"), upgrader.upgrade_without_quic()
             os.kill(first_pid, signal.SIGSTOP)
             upgrader.upgrade_gateway()
             cluster.get_node(holder["host"]).kill()
@@ -179,7 +179,7 @@ def test_predecessor_ends_with_its_successor(
         gateway = upgrader.gateway
         async with open_client(ledger, upgrader, "quic"):
             with upgrader.change_config({"timeouts.shutdown_ms": 100}):
-                pids = [upgrader.upgrade_gateway(), gateway.pid]
+                pids = [upgrader.upgrade_without_quic(), gateway.pid]
             wait_until(lambda: gateway.read_metrics()["splice_gateway_connections"] == 1, "a count")
             assert gateway.read_metrics()["splice_gateway_predecessors"] == 1
             os.kill(gateway.pid, stop_signal)

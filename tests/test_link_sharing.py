@@ -109,7 +109,7 @@ def test_successor_inherits_the_link_and_shares_it(cluster: Cluster, upgrader: U
 
     async def run_steps() -> None:
         shared_links = await asyncio.to_thread(wait_for_links, cluster, 1)
-        await asyncio.to_thread(upgrader.upgrade_gateway)
+        await asyncio.to_thread(upgrader.upgrade_without_quic)
         assert shared_links < await asyncio.to_thread(wait_for_links, cluster, 2)
         async with run_clients([quic], upgrader.gateway):
             assert shared_links < await asyncio.to_thread(wait_for_links, cluster, 2)
@@ -123,7 +123,7 @@ def test_stopped_holder_does_not_prevent_an_upgrade(cluster: Cluster, upgrader: 
         with stop_processes(cluster.get_holder("ledger")["pid"]):
             upgrader.upgrade_gateway()
         cluster.run_command("move", "ledger")
-        wait_for_links(cluster, 2)
+        wait_for_links(cluster, 1)
 
     run_with_clients(cluster, create_ledgers(cluster), wrap_in_thread(run_steps))
 

@@ -206,7 +206,7 @@ def test_successor_attaches_once_its_predecessor_has_exited(direct_lab: Lab) -> 
     old_stream = LedgerStream(QuicClient(lab, ANYCAST_ADDRESS))
     check_xdp_use(lab, old_stream)
     with create_upgrader(lab.gateways[0]) as upgrader:
-        upgrader.upgrade_gateway()
+        upgrader.upgrade_without_quic()
         new_stream = LedgerStream(QuicClient(lab, ANYCAST_ADDRESS))
         for stream in [old_stream, new_stream] * 2:
             stream.exchange_requests(2, 60_000)
@@ -215,6 +215,9 @@ def test_successor_attaches_once_its_predecessor_has_exited(direct_lab: Lab) -> 
         assert lab.sum_gateway_metric("quic_xdp_attached") == 0
         old_stream.client.close()
         new_stream.client.run_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"))
+        check_xdp_use(lab, new_stream)
+        upgrader.upgrade_gateway()
+        wait_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"), "the next attachment")
         check_xdp_use(lab, new_stream)
 
 

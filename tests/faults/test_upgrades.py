@@ -46,7 +46,7 @@ def kill_successor_after_commit(scenario: Scenario, stack: contextlib.ExitStack)
 
 def kill_predecessor_after_commit(scenario: Scenario, stack: contextlib.ExitStack) -> None:
     gateway = scenario.upgrader.gateway
-    predecessor_pid = scenario.upgrader.upgrade_gateway()
+    predecessor_pid = scenario.upgrader.upgrade_without_quic()
     kill_time = time.monotonic()
     os.kill(predecessor_pid, signal.SIGKILL)
     gateway.restart_count += 1  # Makes the QUIC clients reconnect.

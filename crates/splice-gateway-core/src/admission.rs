@@ -175,7 +175,15 @@ impl Admission {
 
     /// Counts the descriptor of a TCP client that an earlier process has admitted.
     pub fn inherit_client(&self, ip: IpAddr) -> SourcePermit {
-        let mut permit = self.tcp_clients.acquire_permit(ip);
+        self.inherit_prefix(ip, self.tcp_clients.acquire_permit(ip))
+    }
+
+    /// Counts a QUIC connection that another process has admitted.
+    pub fn inherit_quic_client(&self, ip: IpAddr) -> SourcePermit {
+        self.inherit_prefix(ip, self.quic_clients.acquire_permit(ip))
+    }
+
+    fn inherit_prefix(&self, ip: IpAddr, mut permit: SourcePermit) -> SourcePermit {
         permit._prefix_permit = (self.prefix_limiter.as_ref())
             .map(|(it, read_clock)| it.inherit_connection(ip, read_clock()).into());
         permit

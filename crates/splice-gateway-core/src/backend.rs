@@ -35,7 +35,7 @@ const MAX_DELAYED_LEN: u64 = 4 << 10;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BackendClass {
     Tcp,
-    /// They stay in this process in an upgrade.
+    /// They stay in this process if its successor cannot import them.
     Quic,
     /// The flows of one public port, which an upgrade gives to the worker of that port.
     Udp(u16),
@@ -48,11 +48,6 @@ impl BackendClass {
             _ if scheme.is_quic() => Self::Quic,
             _ => Self::Tcp,
         }
-    }
-
-    /// Returns whether an upgrade transfers such a backend to the successor.
-    pub(crate) fn is_transferable(self) -> bool {
-        self != Self::Quic
     }
 }
 

@@ -255,13 +255,13 @@ impl Destination {
         Self { scheme, address, name, alpn, path, offered_alpn, tls_name, map_version }
     }
 
-    pub(crate) fn export_state(&self) -> DestinationState {
+    pub fn export_state(&self) -> DestinationState {
         let Self { scheme, address, name, alpn, path, offered_alpn, map_version, .. } =
             self.clone();
         DestinationState { scheme, address, name, alpn, path, offered_alpn, map_version }
     }
 
-    pub(crate) fn import_state(state: DestinationState) -> Box<Self> {
+    pub fn import_state(state: DestinationState) -> Box<Self> {
         let DestinationState { scheme, address, name, alpn, path, offered_alpn, map_version } =
             state;
         Box::new(Self {

@@ -25,6 +25,7 @@ pub(crate) static CIPHER_SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock:
     suites.map(|&suite| suite.tls13().and_then(convert_suite).unwrap_or(suite)).collect()
 });
 
+/// It ignores the bytes of a key beyond the cipher's key length.
 #[derive(Clone, Copy)]
 struct CompactAlgorithm(&'static Parameters);
 
@@ -97,7 +98,8 @@ impl CompactHeaderKey {
         packet_number: &mut [u8],
         is_protected: bool,
     ) -> Result<(), Error> {
-        let key = aead::quic::HeaderProtectionKey::new(self.algorithm, self.key.as_ref());
+        let key_bytes = &self.key.as_ref()[..self.algorithm.key_len()];
+        let key = aead::quic::HeaderProtectionKey::new(self.algorithm, key_bytes);
         let (Ok([first_mask, number_mask @ ..]), ..=4) =
             (key.and_then(|key| key.new_mask(sample)), packet_number.len())
         else {
@@ -145,7 +147,8 @@ impl CompactKey {
         operation: impl FnOnce(&LessSafeKey, Nonce) -> T,
     ) -> T {
         let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, packet_number).0);
-        let (aead, key) = (self.parameters.aead, self.key.as_ref());
+        let aead = self.parameters.aead;
+        let key = &self.key.as_ref()[..aead.key_len()];
         self.cache.lock().apply_key(aead, key, payload_len, |key| operation(key, nonce))
     }
 }

@@ -163,6 +163,10 @@ pub struct QuicOptions {
     /// Whether a client of steady small messages gets only 3 KiB of credit, so that it can change
     /// its address during a gateway's pause. See `journal/pause-recovery.md`.
     pub withhold_credit: bool,
+    /// Whether this process takes over the QUIC connections of the one that it replaces. Without
+    /// it the upgrade's stall is shorter, but that process runs until they have all ended. See
+    /// `journal/quic-transfer.md`.
+    pub inherit_connections: bool,
     /// The public network interface on which established connections use AF_XDP.
     ///
     /// It saves the kernel's IP and UDP processing. Off because those packets then bypass the
@@ -320,6 +324,7 @@ impl Default for QuicOptions {
             max_bidirectional_streams: 256,
             max_unidirectional_streams: 256,
             withhold_credit: true,
+            inherit_connections: true,
             xdp_interface: None,
         }
     }

@@ -12,6 +12,7 @@ use rustls::{
 use crate::{
     certificates::{Certificates, PROVIDER},
     compact_keys::CIPHER_SUITES,
+    quic::SecretCapture,
     tickets::Ticketer,
 };
 
@@ -65,6 +66,7 @@ impl TlsConfigs {
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.ticketer = ticketer.clone();
             config.send_tls13_tickets = 1;
+            config.key_log = Arc::new(SecretCapture);
             without_alpn.push(Arc::new(config));
         }
         Ok(Self { without_alpn, by_alpn: Mutex::default() })

@@ -235,7 +235,9 @@ impl Worker {
         tcp_messages
             .into_iter()
             .for_each(|message| self.tcp.handle_message(message, &mut self.core));
-        quic_messages.into_iter().for_each(|message| self.quic.handle_message(message));
+        quic_messages
+            .into_iter()
+            .for_each(|message| self.quic.handle_message(message, &mut self.core));
         true
     }
 

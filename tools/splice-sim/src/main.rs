@@ -123,6 +123,7 @@ mod tests {
             "HTTP exchanges",
             "HTTP error statuses",
             "finished QUIC streams",
+            "imported QUIC clients",
             "resets",
         ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use splice_http::hpack::{read_integer, read_string};
 
 const AUTHORITY_NAME: &[u8] = b":authority";
@@ -9,7 +10,7 @@ const AUTHORITY_STATIC_INDEX: usize = 0;
 const MIN_ENTRY_SIZE: usize = 32;
 
 /// Follows the dynamic table of a client's encoder, and keeps only its authorities.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AuthorityDecoder {
     /// From the service's `SETTINGS_QPACK_MAX_TABLE_CAPACITY`.
     pub max_table_capacity: usize,

@@ -15,6 +15,7 @@ use std::{
 
 use backlog::Backlog;
 pub use quic::{QuicRelay, QuicStream};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use splice_proto::{
     frame::AbortReason,
@@ -22,6 +23,7 @@ use splice_proto::{
     tunnel::{Event, Tunnel},
 };
 pub use tcp::{Progress, TcpRelay, TcpSocket};
+pub use transfer::QuicRelayState;
 
 const MAX_BACKLOG_SLICE_COUNT: usize = 32;
 
@@ -48,7 +50,7 @@ pub trait ClientSocket {
 }
 
 /// How the client ended a stream.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputEnd {
     Finished,
     Reset(u64),

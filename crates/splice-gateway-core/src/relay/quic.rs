@@ -30,11 +30,11 @@ pub trait QuicStream: ClientSocket {
 
 /// Relays between a QUIC stream and a substream of a tunnel.
 pub struct QuicRelay {
-    relay: Relay,
+    pub(super) relay: Relay,
     pub id: StreamId,
     /// The code of the `STOP_SENDING` that is due while the input is [`Input::Stopped`].
-    stop_code: u64,
-    has_no_credit: bool,
+    pub(super) stop_code: u64,
+    pub(super) has_no_credit: bool,
 }
 
 impl QuicRelay {

@@ -26,6 +26,9 @@ pub enum Reply {
     Request,
     Prepared,
     Commit,
+    /// `Prepared`, from a successor that imports the QUIC connections. It answers only an offer that
+    /// names their format, which one of release 0.4.0 does not.
+    PreparedForQuic,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +98,7 @@ pub struct RequestReaderState {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DestinationState {
+pub struct DestinationState {
     pub(crate) scheme: Scheme,
     pub(crate) address: SocketAddr,
     pub(crate) name: HostName,

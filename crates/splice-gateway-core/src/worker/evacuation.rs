@@ -7,7 +7,6 @@ use std::{
     time::Instant,
 };
 
-use splice_api::Scheme;
 use splice_proto::{
     frame::GatewayProcess,
     settings::Settings,
@@ -28,8 +27,6 @@ const TUNNEL_WEIGHT: usize = 8;
 /// What an evacuation would have to move.
 #[derive(Debug, Default)]
 pub struct EvacuationSurvey {
-    /// The clients that cannot be exported, by the scheme of their URL.
-    pub unmovable_client_counts: BTreeMap<&'static str, usize>,
     /// The services whose holder has not confirmed that it can reassign a tunnel.
     pub unconfirmed_services: Vec<String>,
     /// The tunnels that have streams or unacknowledged frames.
@@ -81,9 +78,6 @@ impl BudgetReservation {
 impl<L: Copy> WorkerCore<L> {
     /// Adds this worker to `survey`. It asks the unconfirmed holders, so call it again for their answers.
     pub fn extend_survey(&mut self, survey: &mut EvacuationSurvey) {
-        for client in self.clients.values().filter(|client| !is_movable(client.scheme)) {
-            *survey.unmovable_client_counts.entry(client.scheme.as_str()).or_default() += 1;
-        }
         let upstreams = self.backends.values().map(|backend| &backend.upstream);
         survey.pending_reassignment_count +=
             upstreams.filter(|it| it.is_reassignment_pending()).count();
@@ -216,10 +210,6 @@ impl<L: Copy> WorkerCore<L> {
         };
         self.list_transferable_keys().into_iter().filter(is_evacuable).collect()
     }
-}
-
-fn is_movable(scheme: Scheme) -> bool {
-    BackendClass::new(scheme, 0).is_transferable()
 }
 
 fn get_udp_port(class: BackendClass) -> Option<u16> {

@@ -1,5 +1,4 @@
-//! Moves backends, with their links and clients, to the process that replaces this one. Those of
-//! QUIC clients stay.
+//! Moves backends, with their links and clients, to the process that replaces this one.
 
 use std::{
     net::SocketAddr,
@@ -40,6 +39,9 @@ pub struct BackendState {
     /// The public port, if the clients are UDP flows. The driver transfers it beside this state.
     #[serde(skip)]
     pub udp_port: Option<u16>,
+    /// Whether the clients use QUIC. The driver transfers it beside this state.
+    #[serde(skip)]
+    pub is_quic: bool,
     pub(super) upstream: UpstreamState,
     move_id: Option<MoveId>,
     time_since_holder_input: Option<Duration>,
@@ -75,20 +77,29 @@ pub struct ImportedBackend {
     pub clients: Vec<(ClientKey, Option<StreamKey>)>,
 }
 
+impl BackendState {
+    pub fn count_clients(&self) -> usize {
+        self.clients.len()
+    }
+}
+
 impl<L: Copy> WorkerCore<L> {
-    /// Queues the actions that would wait for the end of the next turn. A backend that can move
-    /// leaves each link that [`Self::separate_links`] has not made exclusive yet.
-    pub fn prepare_export(&mut self) {
+    /// Queues the actions that would wait for the end of the next turn.
+    pub fn queue_pending_actions(&mut self) {
         for key in self.dirty_services.clone() {
             self.run_upstream_actions(key);
         }
-        let users = self.links.values().filter(|it| !it.is_exclusive()).flat_map(Link::iter_users);
-        let users: Vec<_> =
-            users.filter(|it| self.backends[it.service].class.is_transferable()).collect();
-        users.into_iter().for_each(|user| self.redial_user(user));
     }
 
-    /// Copies each backend that can move. Call [`Self::prepare_export`] and run the actions first.
+    /// Queues the pending actions, and has each backend leave the links that
+    /// [`Self::separate_links`] has not made exclusive yet.
+    pub fn prepare_export(&mut self) {
+        self.queue_pending_actions();
+        let users = self.links.values().filter(|it| !it.is_exclusive()).flat_map(Link::iter_users);
+        Vec::from_iter(users).into_iter().for_each(|user| self.redial_user(user));
+    }
+
+    /// Copies each backend. Call [`Self::prepare_export`] and run the actions first.
     /// Afterwards, either continue as before or call [`Self::release_backends`].
     pub fn export_backends(&self) -> impl Iterator<Item = (BackendState, BackendKeys)> {
         let all_keys = self.list_transferable_keys().into_iter();
@@ -101,6 +112,7 @@ impl<L: Copy> WorkerCore<L> {
         BackendState {
             service_id: service.id,
             udp_port: if let BackendClass::Udp(port) = *class { Some(port) } else { None },
+            is_quic: *class == BackendClass::Quic,
             upstream: upstream.export_state(self.now),
             move_id: *move_id,
             time_since_holder_input: service.last_holder_input.lock().map(|it| self.now - it),
@@ -108,11 +120,14 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
-    /// Forgets what [`Self::export_backends`] has copied. The drivers drop the returned links and
-    /// clients without using their sockets.
-    pub fn release_backends(&mut self) -> BackendKeys {
+    /// Forgets what [`Self::export_backends`] has copied, but for the QUIC backends if
+    /// `should_keep_quic`. The drivers drop the returned links and clients without using their sockets.
+    pub fn release_backends(&mut self, should_keep_quic: bool) -> BackendKeys {
         let mut released = BackendKeys::default();
         for (key, keys) in self.list_transferable_keys() {
+            if should_keep_quic && self.backends[key].class == BackendClass::Quic {
+                continue;
+            }
             self.release_backend(key, &keys);
             released.links.extend(keys.links);
             released.clients.extend(keys.clients);
@@ -120,26 +135,31 @@ impl<L: Copy> WorkerCore<L> {
         released
     }
 
+    /// Forgets a client that has moved, and records no close.
+    pub fn release_client(&mut self, key: ClientKey) {
+        self.set_client_timer(key, None);
+        self.clients.remove(key);
+    }
+
     pub(super) fn release_backend(&mut self, key: ServiceKey, keys: &BackendKeys) {
-        for &client in &keys.clients {
-            self.set_client_timer(client, None);
-            self.clients.remove(client);
-        }
+        keys.clients.iter().for_each(|&client| self.release_client(client));
         keys.links.iter().for_each(|&link| _ = self.links.remove(link));
         self.take_backend(key);
     }
 
-    /// Continues a backend of `service`. It causes no action before the next turn.
+    /// Continues a backend of `service`. It causes no action before the next turn, and calls
+    /// `create_leg` once for each client, in their order.
     pub fn import_backend(
         &mut self,
         service: &Arc<Service>,
         state: BackendState,
-        create_leg: impl Fn(ClientKey) -> L,
+        mut create_leg: impl FnMut(ClientKey) -> L,
     ) -> Result<ImportedBackend, CheckpointError> {
         let (settings, pools) = (self.settings.tunnel.clone(), self.map.private_networks.clone());
         let mut upstream = Upstream::import_state(state.upstream, settings, pools, self.now)?;
         upstream.reassign_tunnel(self.get_gateway_process());
-        let class = state.udp_port.map_or(BackendClass::Tcp, BackendClass::Udp);
+        let class = if state.is_quic { BackendClass::Quic } else { BackendClass::Tcp };
+        let class = state.udp_port.map_or(class, BackendClass::Udp);
         let key = self.insert_backend(Backend::new(service.clone(), class, upstream, self.now));
         *service.last_holder_input.lock() =
             state.time_since_holder_input.and_then(|duration| self.now.checked_sub(duration));
@@ -151,7 +171,8 @@ impl<L: Copy> WorkerCore<L> {
             backend.links.push((id, link));
             links.push((link, placement));
         }
-        let clients = state.clients.into_iter().map(|it| self.import_client(key, it, &create_leg));
+        let clients =
+            state.clients.into_iter().map(|it| self.import_client(key, it, &mut create_leg));
         Ok(ImportedBackend { links, clients: clients.collect::<Result<_, _>>()? })
     }
 
@@ -170,9 +191,7 @@ impl<L: Copy> WorkerCore<L> {
         let is_waiting = |key: &ClientKey| {
             matches!(self.clients.get(*key), Some(Client { phase: Phase::Waiting(..), .. }))
         };
-        for (key, backend) in
-            self.backends.iter().filter(|(_, backend)| backend.class.is_transferable())
-        {
+        for (key, backend) in &self.backends {
             let find_link = |(id, _)| {
                 backend.links.iter().find(|link| link.0 == id).expect("each link was dialled").1
             };
@@ -195,7 +214,7 @@ impl<L: Copy> WorkerCore<L> {
         &mut self,
         service: ServiceKey,
         state: ClientState,
-        create_leg: impl Fn(ClientKey) -> L,
+        create_leg: impl FnOnce(ClientKey) -> L,
     ) -> Result<(ClientKey, Option<StreamKey>), CheckpointError> {
         let (phase, stream) = match state.phase {
             PhaseState::Waiting(info, stamp) => (Phase::Waiting(service, info, stamp), None),
@@ -219,7 +238,7 @@ impl<L: Copy> WorkerCore<L> {
         });
         match (stream, backend.upstream.tunnel_mut()) {
             (None, _) => backend.waiting_clients.push_back(key),
-            (Some(stream), Some(tunnel)) => tunnel.set_context(stream.id, create_leg(key)),
+            (Some(stream), Some(tunnel)) => tunnel.set_context(stream.id, self.clients[key].leg),
             (Some(_), None) => return Err(CheckpointError::Malformed),
         }
         self.set_client_timer(key, state.timeout);

@@ -154,6 +154,11 @@ impl Predecessors {
                     tracing::warn!(%error, "cannot continue a predecessor's connection");
                 }
             }
+            Report::QuicConnection(state) => {
+                if let Err(error) = self.data_path.quic.import_client(&state) {
+                    tracing::warn!(%error, "cannot continue a predecessor's QUIC connection");
+                }
+            }
             Report::Summary(json) => {
                 let summary = serde_json::from_str(&json)?;
                 let events = self.table.borrow_mut().record_summary(index, summary, Instant::now());

@@ -39,7 +39,7 @@ impl Worker {
         settings: &Arc<Settings>,
     ) -> (Batch, bool) {
         self.udp.read_ports(ports, &mut self.core);
-        self.core.prepare_export();
+        self.core.queue_pending_actions();
         self.run_actions();
         let (mut batch, mut is_complete) = (Batch::default(), true);
         if self.select_ports(ports, &diversion.ips, usize::MAX) != *ports {
@@ -91,5 +91,11 @@ impl Worker {
 
 fn encode_flows(port: u16, export: &FlowExport) -> Result<Entry> {
     let record = Record::UdpFlows(port, postcard::to_vec(export)?.into());
-    Ok(Entry { record, tunnel: None, socket_count: 0, connection_count: export.count_open_flows() })
+    Ok(Entry {
+        record,
+        tunnel: None,
+        socket_count: 0,
+        connection_count: export.count_open_flows(),
+        listeners: Vec::new(),
+    })
 }

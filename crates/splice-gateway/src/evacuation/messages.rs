@@ -22,6 +22,7 @@ pub(super) struct Hello {
     /// False after a reboot or the hook's `remove`. The source can then only continue a session.
     pub(super) has_public_ips: bool,
     pub(super) map_version: MapVersion,
+    /// Those that need a descriptor.
     pub(super) connection_count: usize,
     pub(super) buffer_bytes: usize,
 }
@@ -76,11 +77,16 @@ pub(super) enum Record {
     Connection(ByteBuf),
     /// A `FlowExport` of this public port, without links.
     UdpFlows(u16, ByteBuf),
+    /// A `QuicTunnelState` in the named format, without links.
+    QuicTunnel(String, ByteBuf),
 }
 
 impl Record {
     pub(super) fn get_state(&self) -> &[u8] {
-        let (Self::Tunnel(_, state) | Self::Connection(state) | Self::UdpFlows(_, state)) = self;
+        let (Self::Tunnel(_, state)
+        | Self::Connection(state)
+        | Self::UdpFlows(_, state)
+        | Self::QuicTunnel(_, state)) = self;
         state
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splice_gateway_core::{
     BackendState, BudgetReservation, EvacuationSurvey, Service, udp::select_worker,
 };
@@ -20,10 +20,11 @@ use super::messages::Record;
 use crate::{
     data_path::DataPath,
     descriptors::{ExportedDescriptors, ImportedDescriptors},
+    quic,
     tcp::{self, Connection, ConnectionState},
     upgrade::{
-        encode_tunnel,
-        messages::{FlowExport, TunnelState},
+        encode_quic_tunnel, encode_tunnel,
+        messages::{FlowExport, QuicTunnelState, TunnelState},
     },
     worker::{Message, Worker},
 };
@@ -46,13 +47,15 @@ pub(super) struct Entry {
     pub(super) socket_count: usize,
     /// What the operator is told has moved.
     pub(super) connection_count: usize,
+    /// For QUIC clients. A listener whose URL is gone closes with its last user.
+    pub(super) listeners: Vec<Arc<quic::Listener>>,
 }
 
 /// What the workers have.
 #[derive(Default)]
 pub(super) struct Survey {
     pub(super) core: EvacuationSurvey,
-    /// The routed TCP clients and the open UDP flows of each public address.
+    /// The routed TCP clients, the QUIC clients and the open UDP flows of each public address.
     pub(super) client_counts: BTreeMap<IpAddr, usize>,
     /// The open UDP flows of each public address that has any flow.
     pub(super) flow_counts: BTreeMap<SocketAddr, usize>,
@@ -63,7 +66,8 @@ pub(super) async fn run_survey(data_path: &DataPath) -> Survey {
     for index in 0..data_path.mailboxes.get_worker_count() {
         survey = run_task(data_path, index, move |worker| {
             worker.core.extend_survey(&mut survey.core);
-            for ip in worker.tcp.clients.iter_public_ips() {
+            let quic_ips = worker.quic.iter_public_addresses().map(|address| address.ip());
+            for ip in worker.tcp.clients.iter_public_ips().chain(quic_ips) {
                 *survey.client_counts.entry(ip).or_default() += 1;
             }
             survey.flow_counts.append(&mut worker.udp.flows.count_open_flows());
@@ -94,7 +98,7 @@ impl Batch {
     pub(super) async fn give_to_workers(self, data_path: &DataPath) {
         let sockets = Arc::into_inner(self.sockets).expect("each call of the helper has ended");
         let (mut sockets, mut imports) = (sockets.into_iter(), Vec::new());
-        for Entry { record, tunnel, socket_count, .. } in self.entries {
+        for Entry { record, tunnel, socket_count, listeners, .. } in self.entries {
             let mut descriptors =
                 ImportedDescriptors(sockets.by_ref().take(socket_count).map(Some).collect());
             match (record, tunnel) {
@@ -112,6 +116,23 @@ impl Batch {
                         }) as Task,
                     ));
                 }
+                (Record::QuicTunnel(_, state), Some((service, reservation))) => {
+                    let lease = service.assign_worker();
+                    let index = lease.worker_index;
+                    let task: Task = Box::new(move |worker| {
+                        drop(reservation);
+                        log_import_error(worker.import_quic_tunnel(
+                            &lease.service,
+                            &state,
+                            descriptors,
+                        ));
+                        worker.quic.start_imported_clients(&mut worker.core);
+                        worker.core.refresh_imported_backends(&lease.service);
+                        worker.run_actions();
+                        drop(listeners);
+                    });
+                    imports.push(run_task(data_path, index, task));
+                }
                 (Record::UdpFlows(port, state), tunnel) => {
                     let index = select_worker(port, data_path.mailboxes.get_worker_count());
                     let task: Task = Box::new(move |worker| {
@@ -120,7 +141,9 @@ impl Batch {
                     });
                     imports.push(run_task(data_path, index, task));
                 }
-                (Record::Tunnel(..), None) => unreachable!("each tunnel's entry has its service"),
+                (Record::Tunnel(..) | Record::QuicTunnel(..), None) => {
+                    unreachable!("each tunnel's entry has its service")
+                }
                 (Record::Connection(state), _) => log_import_error(
                     (postcard::from_bytes_exact(&state).map_err(Into::into))
                         .and_then(|state| data_path.tcp.import_connection(state, &mut descriptors)),
@@ -144,7 +167,13 @@ impl Batch {
         let sockets = descriptors.0.iter().map(|descriptor| descriptor.try_clone_to_owned());
         let sockets = sockets.collect::<Result<Vec<_>, _>>().context("cannot copy a descriptor")?;
         let socket_count = sockets.len();
-        self.entries.push(Entry { record, tunnel, socket_count, connection_count: socket_count });
+        self.entries.push(Entry {
+            record,
+            tunnel,
+            socket_count,
+            connection_count: socket_count,
+            listeners: Vec::new(),
+        });
         Arc::get_mut(&mut self.sockets).expect("the batch is not shared yet").extend(sockets);
         Ok(())
     }
@@ -171,11 +200,19 @@ impl Entry {
                 reservation,
             ))
         };
-        let mut connection_count = socket_count;
+        let (mut connection_count, mut listeners) = (socket_count, Vec::new());
         let tunnel = match &record {
             Record::Tunnel(_, state) => {
                 let state: TunnelState =
                     postcard::from_bytes_exact(state).context("a tunnel is malformed")?;
+                Some(reserve_tunnel(state.backend)?)
+            }
+            Record::QuicTunnel(format, state) => {
+                ensure!(format == quic::TRANSFER_FORMAT, "it cannot import the format {format:?}");
+                let state: QuicTunnelState =
+                    postcard::from_bytes_exact(state).context("a QUIC tunnel is malformed")?;
+                connection_count = state.clients.len();
+                listeners = data_path.quic.check_clients(state.clients)?;
                 Some(reserve_tunnel(state.backend)?)
             }
             Record::UdpFlows(_, state) => {
@@ -190,23 +227,45 @@ impl Entry {
                 None
             }
         };
-        Ok(Self { record, tunnel, socket_count, connection_count })
+        Ok(Self { record, tunnel, socket_count, connection_count, listeners })
     }
 }
 
 impl Worker {
     fn take_batch(&mut self, ips: &[IpAddr], max_count: usize, settings: &Arc<Settings>) -> Batch {
         self.ring.iter().for_each(Ring::quiesce_sockets);
-        self.core.prepare_export();
+        self.quic.prepare_export(&mut self.core);
+        self.core.queue_pending_actions();
         self.run_actions();
-        let clients = &self.tcp.clients;
-        let can_move = |key| clients.get_public_ip(key).is_some_and(|ip| ips.contains(&ip));
+        let can_move = |key| {
+            let find_quic_ip = || Some(self.quic.get_public_address(key)?.ip());
+            self.tcp
+                .clients
+                .get_public_ip(key)
+                .or_else(find_quic_ip)
+                .is_some_and(|ip| ips.contains(&ip))
+        };
         let selection = self.core.select_batch(max_count, can_move);
         self.run_actions();
-        let (mut batch, Self { core, links, tcp, .. }) = (Batch::default(), &mut *self);
+        let (mut batch, Self { core, links, tcp, quic, .. }) = (Batch::default(), &mut *self);
         core.take_batch(selection, |service, backend, keys| {
             let add_tunnel = || {
                 let tunnel = (service.clone(), backend.reserve_budget(settings, Instant::now())?);
+                if backend.is_quic {
+                    let (state, _) = encode_quic_tunnel(backend, keys, links, quic)?;
+                    batch.entries.push(Entry {
+                        record: Record::QuicTunnel(quic::TRANSFER_FORMAT.into(), state.into()),
+                        tunnel: Some(tunnel),
+                        socket_count: 0,
+                        connection_count: keys.clients.len(),
+                        listeners: keys
+                            .clients
+                            .iter()
+                            .filter_map(|&key| quic.freeze_client(key))
+                            .collect(),
+                    });
+                    return Ok(());
+                }
                 let (state, descriptors) = encode_tunnel(backend, keys, links, &tcp.clients)?;
                 batch.add_entry(
                     Record::Tunnel(service.id, state.into()),
@@ -221,7 +280,7 @@ impl Worker {
                 .for_each(|&key| tcp.clients.release_client(key));
             is_added
         });
-        let free_count = max_count.saturating_sub(batch.sockets.len());
+        let free_count = max_count.saturating_sub(batch.count_connections());
         for connection in tcp.handshakes.take_connections(ips, free_count) {
             if batch.add_connection(&connection).map_err(log_export_error).is_err() {
                 tcp.handle_message(tcp::Message::Connection(connection), core);

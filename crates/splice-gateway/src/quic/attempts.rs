@@ -77,6 +77,7 @@ impl QuicDriver {
         (self.needs_retry() || !self.deferred_attempts.is_empty())
             && datagram.hop != Hop::Final
             && self.successor_socket.is_none()
+            && !self.is_forwarding_attempts()
             && self.deferred_attempts.try_insert(datagram, self.now)
     }
 

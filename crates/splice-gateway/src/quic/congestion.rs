@@ -7,7 +7,7 @@ use std::{any::Any, cell::Cell, sync::Arc, time::Instant};
 
 use quinn_proto::{
     Connection, RttEstimator, Transmit,
-    congestion::{Controller, ControllerFactory, Cubic, CubicConfig},
+    congestion::{Controller, ControllerFactory, ControllerMetrics, Cubic, CubicConfig},
 };
 
 /// quinn does not pace a window above `u32::MAX`.
@@ -101,6 +101,14 @@ impl Controller for HookedCubic {
 
     fn initial_window(&self) -> u64 {
         self.0.initial_window()
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        self.0.metrics()
+    }
+
+    fn restore_window(&mut self, window: u64, ssthresh: Option<u64>) {
+        self.0.restore_window(window, ssthresh);
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

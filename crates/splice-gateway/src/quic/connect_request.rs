@@ -3,6 +3,7 @@
 
 use percent_encoding::{CONTROLS, percent_encode};
 use qpack::{DecoderError, HeaderField};
+use serde::{Deserialize, Serialize};
 use splice_proto::frame::MAX_CONNECTION_TEXT_BYTES;
 use web_transport_proto::http::{HeaderName, StatusCode, uri::Authority};
 
@@ -10,7 +11,7 @@ use web_transport_proto::http::{HeaderName, StatusCode, uri::Authority};
 pub(super) const MAX_HEADERS_LEN: usize = 16 * 1024;
 const PSEUDO_HEADERS: [&[u8]; 5] = [b":method", b":protocol", b":scheme", b":authority", b":path"];
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Request {
     /// `:authority` without its port.
     pub(super) host: String,

@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use bytes::Bytes;
 use quinn_proto::Transmit;
+use serde::{Deserialize, Serialize};
 
 use super::{congestion::NoTransmit, connection::Connection, settings::DATAGRAM_QUEUE_LEN};
 
@@ -14,7 +15,7 @@ const BATCH_LEN: usize = 4096;
 /// What a queued datagram takes besides its payload, here and in quinn.
 const ENTRY_LEN: usize = size_of::<quinn_proto::Datagram>();
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DatagramQueue {
     datagrams: VecDeque<Bytes>,
     memory_bytes: usize,

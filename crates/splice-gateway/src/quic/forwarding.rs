@@ -58,6 +58,10 @@ impl Roster {
         if is_newer { Owner::Unknown } else { Owner::Nobody }
     }
 
+    pub(super) fn find_forwarding_address(&self, name: &str) -> Option<SocketAddr> {
+        self.peers.iter().find(|peer| peer.name == name)?.forwarding_address
+    }
+
     /// Returns whether `gateway_id` may be that of this or an earlier registration of this gateway.
     /// A restore makes incarnations jump, so the 32 bits of an earlier one can appear newer.
     pub(super) fn is_possible_own_id(&self, gateway_id: GatewayId) -> bool {

@@ -6,6 +6,8 @@
 //! Another protocol may use the identifier `h3` too. Until either side sends SETTINGS, a stream is
 //! therefore passed on as it arrives, except for the bytes that would complete a misdirected head.
 
+mod transfer;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -13,8 +15,10 @@ use std::{
 };
 
 use quinn_proto::{Dir, StreamId, VarInt};
+use serde::{Deserialize, Serialize};
 use splice_gateway_core::{Destination, Directory, http::AuthorityDecoder};
 use splice_proto::{budget::Reservation, id::ServiceId};
+pub(super) use transfer::Http3FilterState;
 
 use super::{QuicResources, connection::Connection, frame_scan::InputEnd, hello::read_varint};
 
@@ -59,7 +63,7 @@ pub(super) struct Http3Filter {
 }
 
 /// The incomplete head of a stream that was accepted before SETTINGS.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct EarlyHead {
     /// A copy of the current frame.
     frame: Vec<u8>,

@@ -283,6 +283,12 @@ impl QuicDriver {
     ) {
         let gateway_id = self.settings.id_codec.decode_gateway_id(datagram.packet);
         let mut owner = gateway_id.map_or(Owner::Nobody, |id| self.roster.find_owner(id));
+        if self.relocate_datagram(&id, &owner, datagram) || self.forward_to_successor(datagram) {
+            if let Some(DatagramEvent::NewConnection(incoming)) = event {
+                self.endpoint.ignore(incoming);
+            }
+            return;
+        }
         // An Initial after the predecessor's Retry has such an ID too, so attempts proceed here.
         if gateway_id.is_some_and(|id| self.forward_to_predecessor(id, datagram)) {
             owner = Owner::Unknown;
@@ -310,19 +316,13 @@ impl QuicDriver {
     }
 }
 
-fn transfer_to_worker(worker_index: usize, datagram: &Datagram, resources: &QuicResources) {
-    let mut reservation = resources.sockets.transfer_pool.create_reservation();
-    if !reservation.try_grow(size_of::<OwnedDatagram>() + datagram.packet.len()) {
-        resources.recorder.metrics.quic_dropped_packets.inc();
-        return;
+pub(super) fn transfer_to_worker(
+    worker_index: usize,
+    datagram: &Datagram,
+    resources: &QuicResources,
+) {
+    if let Some(datagram) = OwnedDatagram::copy_from(datagram, resources) {
+        resources.recorder.metrics.quic_transferred_packets.inc();
+        resources.mailboxes.send(worker_index, Message::Datagram(Box::new(datagram)));
     }
-    let datagram = OwnedDatagram {
-        listener: datagram.listener.clone(),
-        path: datagram.path,
-        packet: datagram.packet.to_vec(),
-        hop: datagram.hop,
-        _reservation: reservation,
-    };
-    resources.recorder.metrics.quic_transferred_packets.inc();
-    resources.mailboxes.send(worker_index, Message::Datagram(Box::new(datagram)));
 }

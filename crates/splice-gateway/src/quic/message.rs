@@ -6,9 +6,13 @@ use splice_gateway_core::{Destination, Lease, Permit, SourcePermit};
 use splice_proto::budget::Reservation;
 
 use super::{
+    QuicResources,
+    connection_id::decode_worker_index,
     forwarding::Roster,
+    ingress::Datagram,
     initial_keys::InitialKeys,
     listener::{Listener, Path},
+    transfer::InheritedClient,
 };
 
 pub(crate) enum Message {
@@ -22,6 +26,7 @@ pub(crate) enum Message {
     XdpPort(Box<super::xdp::Port>),
     Attempt(Box<Attempt>),
     Datagram(Box<OwnedDatagram>),
+    Client(Box<InheritedClient>),
 }
 
 /// A routed connection attempt, on its way to the worker that owns the service.
@@ -46,7 +51,26 @@ pub(crate) struct OwnedDatagram {
     pub(super) path: Path,
     pub(super) packet: Vec<u8>,
     pub(super) hop: Hop,
-    pub(super) _reservation: Reservation,
+    _reservation: Reservation,
+}
+
+impl OwnedDatagram {
+    /// Drops the packet if too many are on their way.
+    pub(super) fn copy_from(datagram: &Datagram, resources: &QuicResources) -> Option<Self> {
+        let &Datagram { listener, path, packet, hop } = datagram;
+        let mut reservation = resources.sockets.transfer_pool.create_reservation();
+        if !reservation.try_grow(size_of::<Self>() + packet.len()) {
+            resources.recorder.metrics.quic_dropped_packets.inc();
+            return None;
+        }
+        let (listener, packet) = (listener.clone(), packet.to_vec());
+        Some(Self { listener, path, packet, hop, _reservation: reservation })
+    }
+
+    /// Returns the worker that the packet's destination ID names.
+    pub(super) fn find_worker(&self, worker_count: usize) -> usize {
+        decode_worker_index(&self.packet, worker_count).unwrap_or(0)
+    }
 }
 
 /// How far a datagram has been routed. It only advances, which prevents loops.

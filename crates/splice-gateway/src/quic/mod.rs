@@ -27,6 +27,7 @@ mod packet_key;
 mod packet_pool;
 mod pause_recovery;
 mod predecessors;
+mod relocations;
 mod resources;
 mod retry_pacer;
 mod router;
@@ -44,6 +45,8 @@ mod table;
 mod test_peers;
 mod timers;
 mod tls;
+mod traffic_keys;
+mod transfer;
 mod webtransport;
 mod window;
 mod withheld_credit;
@@ -60,6 +63,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use client::Client;
 use deferred::DeferredAttempts;
 use forwarding::{Roster, to_gateway_id};
 pub(crate) use listener::{Listener, create_public_socket};
@@ -69,6 +73,7 @@ use packet_pool::{PacketHandle, PacketPool};
 use pause_recovery::PauseRecovery;
 pub(crate) use predecessors::ForwardingTarget;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
+pub(crate) use relocations::Forwarding;
 pub(crate) use resources::QuicResources;
 use retry_pacer::RetryPacer;
 use router::Router;
@@ -81,6 +86,10 @@ use splice_gateway_core::ClientEvent;
 use splice_io::udp::ReceiveBatch;
 use splice_proto::tunnel;
 use table::{ClientTable, Entry};
+use tokio::sync::mpsc::UnboundedSender;
+pub(crate) use traffic_keys::SecretCapture;
+use transfer::PendingClient;
+pub(crate) use transfer::{ClientState, ExportedClient, TRANSFER_FORMAT};
 
 use crate::{
     leg::{Core, QuicClientKey, Tunnel},
@@ -128,6 +137,8 @@ pub(crate) struct QuicDriver {
     is_forwarding_socket_readable: bool,
     /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
     successor_socket: Option<UdpSocket>,
+    /// After an upgrade that has transferred the tunnels, takes the other clients to the successor.
+    successor_outbox: Option<UnboundedSender<ExportedClient>>,
     xdp_port: Option<Box<xdp::Port>>,
     is_xdp_port_readable: bool,
     router: Router,
@@ -136,6 +147,7 @@ pub(crate) struct QuicDriver {
     retry_pacer: RetryPacer,
     attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
+    pending_clients: Vec<PendingClient>,
     pause_recovery: PauseRecovery,
     /// Allocated by the first read.
     batch: Option<Box<ReceiveBatch>>,
@@ -180,6 +192,7 @@ impl QuicDriver {
             has_unsteered_socket: false,
             is_forwarding_socket_readable: false,
             successor_socket: None,
+            successor_outbox: None,
             xdp_port: None,
             is_xdp_port_readable: false,
             router: Router::new(handshake_timeout),
@@ -191,6 +204,7 @@ impl QuicDriver {
             retry_pacer: RetryPacer::new(worker_share.div_ceil(BASE_RETRY_DIVISOR), Instant::now()),
             attempts: VecDeque::new(),
             clients: ClientTable::default(),
+            pending_clients: Vec::new(),
             pause_recovery: PauseRecovery::default(),
             batch: None,
             packet_pool: PacketPool::default(),
@@ -234,7 +248,7 @@ impl QuicDriver {
         self.resources.mailboxes.take_messages(self.worker_index)
     }
 
-    pub(crate) fn handle_message(&mut self, message: Message) {
+    pub(crate) fn handle_message(&mut self, message: Message, core: &mut Core) {
         match message {
             Message::Group { secret, roster } => {
                 if self.roster.peers.is_empty() {
@@ -251,6 +265,7 @@ impl QuicDriver {
             Message::XdpPort(port) => self.set_xdp_port(port),
             Message::Attempt(attempt) => self.attempts.push_back(attempt),
             Message::Datagram(datagram) => self.handle_owned_datagram(&datagram),
+            Message::Client(client) => self.adopt_client(*client, core),
         }
     }
 
@@ -380,9 +395,13 @@ impl QuicDriver {
 
     /// Relays a client's input and queues its packets. Returns `false` if its tunnel blocks it.
     fn serve_client(&mut self, index: usize, core: &mut Core) -> bool {
+        if self.successor_outbox.is_some() && self.pass_to_successor(index, core) {
+            return true;
+        }
         let handle = ConnectionHandle(index);
         let serve_entry = |entry: &mut Entry| {
             let client = &mut entry.client;
+            entry.inherited_ids.take_if(|_| client.session.quic.replace_inherited_ids(self.now));
             while let Some(event) = client.session.quic.poll_endpoint_events() {
                 // The endpoint reuses the handle of a drained connection, so it learns of that last.
                 if !event.is_drained()
@@ -419,20 +438,27 @@ impl QuicDriver {
         else {
             return true;
         };
-        if is_done || self.send_queue.is_full() {
-            self.send_queued_packets();
-        }
         if is_done {
-            if let (Some(offload), Some(port)) = (self.clients.remove(index), &self.xdp_port) {
-                offload.remove_flow(port);
-            }
-            self.endpoint.handle_event(handle, EndpointEvent::drained());
+            self.remove_client(index);
+        } else if self.send_queue.is_full() {
+            self.send_queued_packets();
         }
         self.clients.update_timer(index);
         if let Some(tunnel) = blocking_tunnel {
             self.clients.mark_blocked(index, tunnel);
         }
         blocking_tunnel.is_none()
+    }
+
+    /// Sends the packets that are queued, and removes a client from the table and the endpoint.
+    fn remove_client(&mut self, index: usize) -> Option<Client> {
+        self.send_queued_packets();
+        let entry = self.clients.remove(index)?;
+        if let (Some(offload), Some(port)) = (&entry.offload, &self.xdp_port) {
+            offload.remove_flow(port);
+        }
+        self.endpoint.handle_event(ConnectionHandle(index), EndpointEvent::drained());
+        Some(entry.client)
     }
 
     /// Sends the endpoint's response, which is in `send_buffer`.

@@ -1,5 +1,6 @@
-//! QUIC connections in an upgrade. quinn cannot export one, so each stays in the process that
-//! accepted it. The newest process reads the public sockets, and forwards the others' packets.
+//! The QUIC connections that stay in a replaced process: unfinished handshakes, closing connections,
+//! and all others if the two processes have no transfer format in common, as with release 0.4.0.
+//! The newest process reads the public sockets, and forwards the others' packets.
 
 use std::{
     net::{SocketAddr, UdpSocket},
@@ -8,11 +9,14 @@ use std::{
 
 use mio::{Interest, unix::SourceFd};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
     QuicDriver,
-    connection_id::{GatewayId, decode_worker_index},
+    connection_id::{GatewayId, decode_worker_index, has_long_header},
     ingress::Datagram,
+    message::Hop,
+    transfer::ExportedClient,
 };
 use crate::token::Source;
 
@@ -24,8 +28,13 @@ pub(crate) struct ForwardingTarget {
 }
 
 impl QuicDriver {
-    /// Leaves the shared sockets' input to the successor, and reads `socket` instead.
-    pub(crate) fn release_listeners(&mut self, socket: UdpSocket) {
+    /// Leaves the shared sockets' input to the successor, and reads `socket` instead. With `outbox`,
+    /// the successor has taken the tunnels, and gets each other client after its handshake.
+    pub(crate) fn release_listeners(
+        &mut self,
+        socket: UdpSocket,
+        outbox: Option<UnboundedSender<ExportedClient>>,
+    ) {
         // Deregistering fails only for a socket that is not registered.
         for (_, (listener, socket_index)) in self.listeners.drain() {
             let _ =
@@ -39,7 +48,22 @@ impl QuicDriver {
         if let Err(error) = self.registry.register(source, token, Interest::READABLE) {
             tracing::error!(%error, "cannot poll the successor's QUIC packets");
         }
-        self.successor_socket = Some(socket);
+        (self.successor_socket, self.successor_outbox) = (Some(socket), outbox);
+        self.clients.list_indexes().for_each(|index| self.clients.update_client(index, |_| {}));
+    }
+
+    /// Returns whether the successor may have the unknown connection of `datagram`. It then gets the
+    /// packet, unless it has sent it here.
+    pub(super) fn forward_to_successor(&self, datagram: &Datagram) -> bool {
+        if self.successor_outbox.is_none() || has_long_header(datagram.packet) {
+            return false;
+        }
+        if datagram.hop != Hop::FromGateway
+            && let Ok(address) = self.resources.sockets.forwarding_socket.local_addr()
+        {
+            self.forward_to_gateway(address, datagram);
+        }
+        true
     }
 
     /// Forwards `datagram` if a running predecessor issued its ID. Returns whether it did.

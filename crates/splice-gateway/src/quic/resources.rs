@@ -14,7 +14,7 @@ use splice_proto::{budget::Pool, id::Incarnation, listen::to_wildcard};
 
 use super::{
     forwarding::Roster, listener::Listener, message::Message, predecessors::ForwardingTarget,
-    sockets::Sockets,
+    relocations::Relocations, sockets::Sockets,
 };
 use crate::{config::Config, hello::TlsConfigs, mailbox::Mailboxes, recorder::Recorder};
 
@@ -35,6 +35,7 @@ pub(crate) struct QuicResources {
     /// Distinguishes this process's connection IDs from those of `predecessors`.
     pub(crate) process_index: u8,
     pub(crate) predecessors: RwLock<Vec<ForwardingTarget>>,
+    pub(crate) relocations: Arc<Relocations>,
 }
 
 impl QuicResources {

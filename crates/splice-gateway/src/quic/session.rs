@@ -1,11 +1,14 @@
 //! A client's streams and datagrams, on raw QUIC or on WebTransport.
 
+mod transfer;
+
 use std::time::Instant;
 
 use bytes::Bytes;
 use quinn_proto::{
     ConnectionError, Dir, StreamEvent, StreamId, Transmit, TransportErrorCode, VarInt,
 };
+pub(super) use transfer::SessionState;
 use web_transport_proto::{error_from_http3, error_to_http3, http::StatusCode};
 
 use super::{

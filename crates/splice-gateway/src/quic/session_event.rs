@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use quinn_proto::StreamId;
+use serde::{Deserialize, Serialize};
 use splice_gateway_core::CloseReason;
 use splice_proto::frame::AbortReason;
 
 use super::connect_request::Rejection;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum Event {
     /// The handshake is complete, including WebTransport's request.
     Connected,
@@ -28,7 +29,7 @@ pub(super) enum Event {
 }
 
 /// How the client ended its session.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum SessionEnd {
     /// A `code` of zero is a clean close.
     Closed {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use web_transport_proto::{Capsule, CapsuleError, Frame, VarInt};
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
 /// Limit on an incomplete frame or capsule.
 const MAX_UNPARSED_LEN: usize = MAX_HEADERS_LEN;
 
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
     #[default]
     Request,
@@ -21,7 +22,7 @@ enum State {
     Ended,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct SessionParser {
     /// Input that is not parsed yet.
     pub(super) frames: Vec<u8>,

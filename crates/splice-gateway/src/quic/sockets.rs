@@ -61,7 +61,7 @@ impl Sockets {
         listeners
     }
 
-    pub(super) fn find_listener(&self, public_address: SocketAddr) -> Option<Arc<Listener>> {
+    pub(crate) fn find_listener(&self, public_address: SocketAddr) -> Option<Arc<Listener>> {
         let listeners = self.listeners.read();
         [public_address, to_wildcard(public_address)]
             .iter()

@@ -1,5 +1,7 @@
 //! Relays the streams of one QUIC connection to substreams of a tunnel.
 
+mod transfer;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     io::{self, IoSlice},
@@ -16,6 +18,7 @@ use splice_proto::{
     id::StreamId,
     tunnel::{Event as TunnelEvent, GATEWAY_ERROR_CODE},
 };
+pub(super) use transfer::SubstreamsState;
 
 use super::{session::Session, session_event::Event};
 use crate::leg::{Leg, QuicClientKey, Tunnel};

@@ -3,15 +3,19 @@
 use std::{
     collections::VecDeque,
     mem,
+    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use rustc_hash::FxHashMap;
-use splice_gateway_core::TunnelKey;
+use slotmap::SecondaryMap;
+use splice_gateway_core::{ClientKey, TunnelKey};
 use splice_io::{huge_pages::HeapRegions, prefetch::prefetch_unless_repeated};
 
-use super::{client::Client, listener::Listener, timers::Timers, xdp::Offload};
+use super::{
+    client::Client, listener::Listener, relocations::InheritedIds, timers::Timers, xdp::Offload,
+};
 use crate::leg::QuicClientKey;
 
 /// Other workers free budget without waking this one, so blocked clients are also polled.
@@ -21,13 +25,28 @@ pub(super) struct Entry {
     pub(super) client: Client,
     pub(super) listener: Arc<Listener>,
     pub(super) offload: Option<Offload>,
+    /// Present from an import until the client has retired the IDs that it had then.
+    pub(super) inherited_ids: Option<Box<InheritedIds>>,
     is_due: bool,
     is_blocked: bool,
 }
 
 impl Entry {
     pub(super) fn new(client: Client, listener: Arc<Listener>) -> Self {
-        Self { client, listener, offload: None, is_due: false, is_blocked: false }
+        Self {
+            client,
+            listener,
+            offload: None,
+            inherited_ids: None,
+            is_due: false,
+            is_blocked: false,
+        }
+    }
+
+    /// Returns the address that the client has dialled.
+    pub(super) fn get_public_address(&self) -> SocketAddr {
+        let address = self.listener.address;
+        SocketAddr::new(self.client.session.quic.local_ip().unwrap_or(address.ip()), address.port())
     }
 }
 
@@ -35,6 +54,7 @@ impl Entry {
 pub(super) struct ClientTable {
     /// Indexed by quinn's connection handle.
     entries: Vec<Option<Box<Entry>>>,
+    indexes: SecondaryMap<ClientKey, u32>,
     due_indexes: VecDeque<usize>,
     /// Clients with streams or datagrams that their tunnel has refused.
     blocked_clients: FxHashMap<TunnelKey, VecDeque<QuicClientKey>>,
@@ -46,12 +66,23 @@ impl ClientTable {
     pub(super) fn insert(&mut self, index: usize, entry: Box<Entry>) {
         self.heap_regions.record_allocation(&*entry);
         self.entries.resize_with(self.entries.len().max(index + 1), || None);
+        self.indexes.insert(entry.client.key.client, index as u32);
         self.entries[index] = Some(entry);
     }
 
-    /// Returns the offload of the client, which the caller must end.
-    pub(super) fn remove(&mut self, index: usize) -> Option<Offload> {
-        self.entries[index].take()?.offload
+    /// The caller must end the entry's offload.
+    pub(super) fn remove(&mut self, index: usize) -> Option<Box<Entry>> {
+        self.timers.set_timer(index, None);
+        self.entries[index].take().inspect(|entry| _ = self.indexes.remove(entry.client.key.client))
+    }
+
+    /// Returns the index of a client that the core still has.
+    pub(super) fn find_index(&self, key: ClientKey) -> Option<usize> {
+        self.indexes.get(key).map(|&index| index as usize)
+    }
+
+    pub(super) fn find_entry(&self, index: usize) -> Option<&Entry> {
+        self.entries.get(index)?.as_deref()
     }
 
     pub(super) fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
@@ -59,7 +90,7 @@ impl ClientTable {
     }
 
     pub(super) fn get_listener(&self, index: usize) -> Option<&Arc<Listener>> {
-        Some(&self.entries.get(index)?.as_ref()?.listener)
+        Some(&self.find_entry(index)?.listener)
     }
 
     pub(super) fn list_indexes(&self) -> std::ops::Range<usize> {

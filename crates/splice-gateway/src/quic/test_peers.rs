@@ -70,12 +70,13 @@ pub(super) fn connect_peers(config: &Config, now: Instant) -> [Peer; 2] {
     let mut roots = RootCertStore::empty();
     roots.add(certificate.clone()).unwrap();
     let provider = rustls::crypto::aws_lc_rs::default_provider().into();
-    let tls_config = rustls::ServerConfig::builder_with_provider(provider)
+    let mut tls_config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_no_client_auth()
         .with_single_cert(vec![certificate], identity.signing_key.into())
         .unwrap();
+    tls_config.key_log = Arc::new(super::SecretCapture);
     let mut server_config = ServerConfig::with_crypto(Arc::new(TlsConfig(tls_config.into())));
     server_config.transport_config(Arc::new(build_transport_config(config)));
     let address = "127.0.0.1:1".parse().unwrap();

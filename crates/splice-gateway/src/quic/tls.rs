@@ -4,7 +4,7 @@
 use std::{any::Any, sync::Arc};
 
 use quinn_proto::{
-    ConnectionId, Side, TransportError, TransportErrorCode,
+    ConnectionId, ImportedKeys, Side, TransportError, TransportErrorCode,
     crypto::{
         self, ExportKeyingMaterialError, HeaderKey, KeyPair, Keys, PacketKey, UnsupportedVersion,
         rustls::QuicServerConfig,
@@ -13,10 +13,14 @@ use quinn_proto::{
 };
 use rustls::{
     AlertDescription,
-    quic::{KeyChange, Secrets, ServerConnection, Space, Version},
+    quic::{KeyChange, ServerConnection, Space, Version},
 };
 
-use super::{initial_keys::InitialKeys, packet_key::ScanningPacketKey};
+use super::{
+    initial_keys::InitialKeys,
+    packet_key::ScanningPacketKey,
+    traffic_keys::{TrafficKeyState, TrafficKeys, capture_secrets},
+};
 use crate::ticket_nonce::truncate_nonces;
 
 /// The transport parameter `max_ack_delay`: the 35 ms of `connection.rs`, and 5 ms for a late timer
@@ -25,7 +29,8 @@ const OWN_ACK_DELAY_PARAMETER: [u8; 3] = [0x0b, 1, 40];
 /// A quinn client omits the parameter, which means 25 ms, and also sets its timer to 25 ms.
 const ASSUMED_ACK_DELAY_PARAMETER: [u8; 3] = [0x0b, 1, 30];
 
-/// Starts the sessions of an endpoint that supports only QUIC version 1.
+/// Starts the sessions of an endpoint that supports only QUIC version 1. The configuration's key log
+/// must be a `SecretCapture`.
 pub(super) struct TlsConfig(pub(super) Arc<rustls::ServerConfig>);
 
 struct TlsSession {
@@ -33,7 +38,22 @@ struct TlsSession {
     connection: Option<Box<ServerConnection>>,
     /// The space of the next handshake message. quinn rejects new data in an earlier one.
     input_space: Space,
-    next_secrets: Option<Secrets>,
+    /// `None` before the ClientHello is handled.
+    traffic_keys: Option<TrafficKeys>,
+}
+
+/// Returns the keys of an established connection.
+pub(super) fn export_keys(connection: &quinn_proto::Connection) -> Option<TrafficKeyState> {
+    connection.crypto_session().handshake_data()?.downcast().ok().map(|state| *state)
+}
+
+pub(super) fn import_keys(state: TrafficKeyState) -> Option<ImportedKeys> {
+    let keys = TrafficKeys::import_state(state)?;
+    let [previous, current, next] = keys.list_packet_keys();
+    let current = Keys { header: keys.create_header_keys(), packet: current? };
+    let session =
+        TlsSession { connection: None, input_space: Space::Handshake, traffic_keys: Some(keys) };
+    Some(ImportedKeys { session: Box::new(session), previous, current, next: next? })
 }
 
 /// Returns the server's keys for the Initial packets of the connection `id`.
@@ -65,7 +85,7 @@ impl crypto::ServerConfig for TlsConfig {
         Box::new(TlsSession {
             connection: Some(connection.into()),
             input_space: Space::Initial,
-            next_secrets: None,
+            traffic_keys: None,
         })
     }
 }
@@ -84,7 +104,12 @@ impl crypto::Session for TlsSession {
             let reason = "TLS message after the handshake".into();
             return Err(convert_alert(AlertDescription::UnexpectedMessage, reason));
         };
-        connection.read_hs_in_space(input, self.input_space).map(|()| false).map_err(|error| {
+        let (result, secrets) =
+            capture_secrets(|| connection.read_hs_in_space(input, self.input_space));
+        if let Some((secrets, suite)) = secrets.zip(connection.negotiated_cipher_suite()) {
+            self.traffic_keys = TrafficKeys::new(suite.suite(), secrets);
+        }
+        result.map(|()| false).map_err(|error| {
             convert_alert(
                 connection.alert().unwrap_or(AlertDescription::HandshakeFailure),
                 error.to_string(),
@@ -106,10 +131,7 @@ impl crypto::Session for TlsSession {
                 self.input_space = Space::Handshake;
                 keys
             }
-            KeyChange::OneRtt { keys, next } => {
-                self.next_secrets = Some(next);
-                keys
-            }
+            KeyChange::OneRtt { keys, .. } => keys,
         }))
     }
 
@@ -119,19 +141,16 @@ impl crypto::Session for TlsSession {
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
-        let keys = self.next_secrets.as_mut()?.next_packet_keys();
-        Some(KeyPair {
-            local: Box::new(ScanningPacketKey(keys.local)),
-            remote: Box::new(ScanningPacketKey(keys.remote)),
-        })
+        Some(self.traffic_keys.as_mut()?.derive_next_keys())
     }
 
-    // The gateway has read the ClientHello already, and has no use for client certificates,
-    // early data or exporters. Only clients validate a Retry.
-
+    /// Returns the [`TrafficKeyState`]. quinn offers no other way to its session's fields.
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        None
+        Some(Box::new(self.traffic_keys.as_ref()?.export_state()))
     }
+
+    // The gateway has no use for client certificates, early data or exporters. Only clients
+    // validate a Retry.
 
     fn peer_identity(&self) -> Option<Box<dyn Any>> {
         None

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use quinn_proto::{Dir, StreamId, WriteError};
+use serde::{Deserialize, Serialize};
 use web_transport_proto::{ConnectResponse, Settings, VarInt, http::StatusCode};
 
 use super::{
@@ -22,9 +23,10 @@ pub(super) const H3_NO_ERROR: u32 = 0x100;
 pub(super) const H3_INTERNAL_ERROR: u32 = 0x102;
 const H3_REQUEST_REJECTED: u32 = 0x10b;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct WebTransport {
-    /// Events that follow the one that was returned last.
+    /// Events that follow the one that was returned last. None is left at the end of a turn.
+    #[serde(skip)]
     pub(super) events: VecDeque<Event>,
     /// Streams that overtook the request, with the session id that each names.
     early_streams: Vec<(StreamId, u64)>,

@@ -1,5 +1,7 @@
 //! Connection-level flow control windows that grow only as far as a shared pool backs them.
 
+mod transfer;
+
 use std::{
     mem::take,
     time::{Duration, Instant},
@@ -7,6 +9,7 @@ use std::{
 
 use quinn_proto::{Connection, StreamWindowLimits, VarInt};
 use splice_proto::budget::{Pool, Reservation};
+pub(super) use transfer::FlowControlState;
 
 use super::withheld_credit::WithheldCredit;
 

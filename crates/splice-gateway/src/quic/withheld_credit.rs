@@ -7,6 +7,8 @@
 
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
+
 use super::window::BASE_WINDOW;
 
 /// Credit cannot be withdrawn, so a larger value would leave a client unprotected for longer.
@@ -32,10 +34,28 @@ pub(super) struct WithheldCredit {
     pub(super) is_enabled: bool,
 }
 
+/// A [`WithheldCredit`] in a transfer, which starts a new period.
+#[derive(Serialize, Deserialize)]
+pub(super) struct WithheldCreditState {
+    len: usize,
+    blocked_frame_count: u64,
+    is_enabled: bool,
+}
+
 impl WithheldCredit {
     pub(super) fn new(now: Instant) -> Self {
         let len = BASE_WINDOW - INITIAL_CREDIT;
         Self { len, period_start: now, period_len: 0, blocked_frame_count: 0, is_enabled: true }
+    }
+
+    pub(super) fn export_state(&self) -> WithheldCreditState {
+        let Self { len, period_start: _, period_len: _, blocked_frame_count, is_enabled } = *self;
+        WithheldCreditState { len, blocked_frame_count, is_enabled }
+    }
+
+    pub(super) fn import_state(state: WithheldCreditState, now: Instant) -> Self {
+        let WithheldCreditState { len, blocked_frame_count, is_enabled } = state;
+        Self { len, blocked_frame_count, is_enabled, ..Self::new(now) }
     }
 
     /// Records `read_len` bytes that arrived together. Returns whether [`Self::len`] changed.

@@ -14,7 +14,7 @@ use super::channel::ChannelState;
 use crate::{
     descriptors::{DescriptorIndex, ImportedDescriptors},
     links::LinkState,
-    quic::ForwardingTarget,
+    quic::{self, ForwardingTarget},
     tcp::{ClientState, ConnectionState},
 };
 
@@ -104,6 +104,14 @@ pub(crate) enum TunnelExport {
     },
     /// Release 0.4.0 cannot read it, so an upgrade to that release fails instead of losing the legs.
     OutboundSession(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Like `Tunnel`, with a [`QuicTunnelState`]. It goes only to a successor that has sent `PreparedForQuic`.
+    QuicTunnel {
+        service_id: ServiceId,
+        worker_index: usize,
+        client_count: usize,
+        #[serde(with = "serde_bytes")]
+        state: Vec<u8>,
+    },
 }
 
 /// One tunnel with its links and clients.
@@ -112,6 +120,14 @@ pub(crate) struct TunnelState {
     pub(crate) backend: BackendState,
     pub(super) links: Vec<LinkState>,
     pub(super) clients: Vec<ClientState>,
+}
+
+/// One tunnel with its links and QUIC clients, in the format [`quic::TRANSFER_FORMAT`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QuicTunnelState {
+    pub(crate) backend: BackendState,
+    pub(super) links: Vec<LinkState>,
+    pub(crate) clients: Vec<quic::ClientState>,
 }
 
 /// UDP flows of one public port.
@@ -136,6 +152,8 @@ pub(crate) enum Report {
     Connection(Box<ConnectionState>),
     /// A `ProcessSummary` in JSON. It answers `LoadCredentials` and `Poll`.
     Summary(String),
+    /// The `ClientState` of a QUIC connection that had no tunnel at the commit. It follows `PreparedForQuic` only.
+    QuicConnection(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// To a predecessor, after the commit. The end of the channel tells it to exit.

@@ -1,6 +1,6 @@
 //! Evacuations between two gateways: the production commit, on a connection that delays and breaks.
 //!
-//! QUIC clients stay, and so do new clients, because no address moves.
+//! New clients stay, because no address moves.
 
 use std::{collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
 
@@ -200,7 +200,8 @@ impl Evacuation {
         let worker_index = environment.draw_index(process.workers.len());
         let worker = &mut process.workers[worker_index];
         worker.start_turn(environment);
-        worker.core.prepare_export();
+        worker.close_aborted_clients(environment);
+        worker.core.queue_pending_actions();
         worker.run_actions(environment);
         let selection = worker.core.select_batch(environment.draw_index(32), |_| true);
         worker.run_actions(environment);

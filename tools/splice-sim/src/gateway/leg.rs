@@ -4,7 +4,7 @@ use std::{io::IoSlice, mem};
 
 use splice_gateway_core::{
     ClientEvent, ClientKey, CloseReason, Lease, StreamKey, WorkerCore,
-    relay::{QuicRelay, TcpRelay},
+    relay::{QuicRelay, QuicRelayState, TcpRelay},
 };
 use splice_proto::{
     frame::{AbortReason, ConnectionInfo, StreamKind},
@@ -236,6 +236,28 @@ impl Leg {
 }
 
 impl QuicConnection {
+    /// Returns false once the service has aborted it. The driver closes such a client before an export.
+    pub fn is_exportable(&self) -> bool {
+        self.close_reason.is_none()
+    }
+
+    pub fn export_state(&self) -> Option<QuicRelayState> {
+        self.relay.as_ref().map(QuicRelay::export_state)
+    }
+
+    pub fn import_state(
+        state: Option<QuicRelayState>,
+        (key, stream): (ClientKey, Option<StreamKey>),
+        core: &mut Core,
+    ) -> Self {
+        let relay = state.map(QuicRelay::import_state);
+        if let Some((relay, stream)) = relay.as_ref().zip(stream) {
+            let tunnel = core.get_tunnel(stream.tunnel).expect("the tunnel was just imported");
+            tunnel.set_context(relay.id, LegKey::Substream(key));
+        }
+        Self { route: None, key: stream, relay, close_reason: None }
+    }
+
     fn serve_stream(
         &mut self,
         key: ClientKey,

@@ -9,7 +9,7 @@ use std::{
 use splice_gateway_core::{
     BackendKeys, BackendState, ClientKey, LinkKey, Service,
     http::Exchange,
-    relay::TcpRelay,
+    relay::{QuicRelayState, TcpRelay},
     upgrade::{
         Predecessor, PredecessorAction, PredecessorInput, Successor, SuccessorAction,
         SuccessorInput,
@@ -20,7 +20,7 @@ use splice_gateway_core::{
 use super::{
     Gateway,
     flows::FlowExport,
-    leg::{Leg, LegKey, Transport},
+    leg::{Leg, LegKey, QuicConnection, Transport},
     process::Process,
     worker::{Link, Worker},
 };
@@ -28,7 +28,8 @@ use crate::{clients::SharedPeer, environment::Environment};
 
 const TIMEOUT: Duration = Duration::from_millis(400);
 
-type TunnelState = (BackendState, Vec<(Option<ExchangeState>, RelayState)>);
+type TunnelState =
+    (BackendState, Vec<(Option<ExchangeState>, RelayState)>, Vec<Option<QuicRelayState>>);
 
 pub(super) struct Upgrade {
     /// `None` once the offer is sent.
@@ -47,12 +48,15 @@ pub(super) struct Upgrade {
     replies: VecDeque<Reply>,
     is_shut_down: bool,
     is_committed: bool,
+    /// Otherwise the QUIC clients stay in the predecessor.
+    includes_quic: bool,
 }
 
 /// One encoded [`TunnelState`] with its sockets.
 #[derive(Clone)]
 pub(super) struct Export {
     worker_index: usize,
+    is_quic: bool,
     state: Vec<u8>,
     links: Vec<Link>,
     pub peers: Vec<SharedPeer>,
@@ -71,15 +75,19 @@ pub(super) fn export_tunnel(
     links: &BTreeMap<LinkKey, Link>,
     legs: &BTreeMap<ClientKey, Leg>,
 ) -> Export {
-    let export_relay = |leg: &Leg| match &leg.transport {
-        Transport::Tcp(relay, _) => {
-            (relay.exchange.as_deref().map(Exchange::export_state), relay.export_state())
+    let (is_quic, legs) = (backend.is_quic, keys.clients.iter().map(|key| &legs[key]));
+    let mut state: TunnelState = (backend, Vec::new(), Vec::new());
+    for leg in legs.clone() {
+        match &leg.transport {
+            Transport::Tcp(relay, _) => state.1.push((
+                relay.exchange.as_deref().map(Exchange::export_state),
+                relay.export_state(),
+            )),
+            Transport::Quic(connection) => state.2.push(connection.export_state()),
         }
-        Transport::Quic(_) => panic!("P2: a QUIC client is exported"),
-    };
-    let legs = keys.clients.iter().map(|key| &legs[key]);
-    let state: TunnelState = (backend, legs.clone().map(export_relay).collect());
+    }
     Export {
+        is_quic,
         worker_index,
         state: postcard::to_vec(&state).expect("the state is serializable"),
         links: keys.links.iter().map(|key| links[key].clone()).collect(),
@@ -130,6 +138,7 @@ impl Gateway {
             replies: VecDeque::new(),
             is_shut_down: false,
             is_committed: false,
+            includes_quic: environment.draw_bool(0.5),
         });
     }
 
@@ -160,10 +169,9 @@ impl Gateway {
                 );
                 environment.print_trace(&self.name, ("upgrade ended", is_released));
                 environment.count_event(if is_released { "upgrades" } else { "failed upgrades" });
-                previous
-                    .workers
-                    .iter_mut()
-                    .for_each(|worker| worker.end_freeze(is_released, environment));
+                previous.workers.iter_mut().for_each(|worker| {
+                    worker.end_freeze(is_released, upgrade.includes_quic, environment)
+                });
                 self.upgrade = None;
             }
         }
@@ -200,6 +208,9 @@ impl Upgrade {
             }
             SuccessorAction::WaitForWorkers => {}
             _ if self.is_shut_down => self.successor = None,
+            SuccessorAction::SendPrepared if self.includes_quic => {
+                self.replies.push_back(Reply::PreparedForQuic)
+            }
             SuccessorAction::SendPrepared => self.replies.push_back(Reply::Prepared),
             SuccessorAction::SendCommit => {
                 self.replies.push_back(Reply::Commit);
@@ -224,7 +235,9 @@ impl Upgrade {
         } else if let Some(index) = self.pending_workers.pop() {
             let exports =
                 process.workers[index].export_tunnels(&mut self.flow_exports, environment);
-            self.exports.extend(exports.into_iter().map(Some));
+            self.exports.extend(
+                exports.into_iter().filter(|it| self.includes_quic || !it.is_quic).map(Some),
+            );
             PredecessorInput::WorkerExported
         } else if let Some(reply) = self.replies.pop_front() {
             PredecessorInput::Reply(reply)
@@ -255,6 +268,7 @@ impl Worker {
         if self.core.is_separating_links() {
             environment.count_event("exports during a separation of links");
         }
+        self.close_aborted_clients(environment);
         self.core.prepare_export();
         self.run_actions(environment);
         self.flows.close_ended_streams(&mut self.core);
@@ -270,10 +284,25 @@ impl Worker {
         exports.collect()
     }
 
-    fn end_freeze(&mut self, is_released: bool, environment: &mut Environment) {
+    /// Closes the QUIC clients that their service has aborted since they were last served.
+    pub(super) fn close_aborted_clients(&mut self, environment: &mut Environment) {
+        self.legs.retain(|&key, leg| match &leg.transport {
+            Transport::Quic(it) if !it.is_exportable() => {
+                leg.serve_client(key, &mut self.core, environment)
+            }
+            _ => true,
+        });
+    }
+
+    fn end_freeze(
+        &mut self,
+        is_released: bool,
+        includes_quic: bool,
+        environment: &mut Environment,
+    ) {
         self.is_frozen = false;
         if is_released {
-            let keys = self.core.release_backends();
+            let keys = self.core.release_backends(!includes_quic);
             keys.links.iter().for_each(|key| _ = self.links.remove(key));
             keys.clients.iter().for_each(|key| _ = self.legs.remove(key));
             self.flows.release_flows();
@@ -293,8 +322,9 @@ impl Process {
         service: Option<Arc<Service>>,
         environment: &mut Environment,
     ) {
-        let (backend, relays): TunnelState =
+        let (mut backend, relays, quic_relays): TunnelState =
             postcard::from_bytes_exact(&export.state).expect("the state decodes");
+        backend.is_quic = export.is_quic;
         let service = service.or_else(|| self.directory.get_service(backend.service_id));
         let service = service.expect("the offer has the service");
         let worker = &mut self.workers[worker_index];
@@ -305,13 +335,22 @@ impl Process {
             .expect("the state is valid");
         service.inherit_tunnel(worker_index);
         worker.links.extend(keys.links.into_iter().map(|(key, _)| key).zip(export.links));
-        for (((key, stream), (exchange, relay)), peer) in
-            keys.clients.into_iter().zip(relays).zip(export.peers)
-        {
-            let exchange =
-                exchange.map(|state| Exchange::import_state(state, &service, &self.http_budget));
-            let transport =
-                Transport::Tcp(TcpRelay::import_state(relay, stream, exchange), Vec::new());
+        let (mut relays, mut quic_relays) = (relays.into_iter(), quic_relays.into_iter());
+        for ((key, stream), peer) in keys.clients.into_iter().zip(export.peers) {
+            let transport = if export.is_quic {
+                environment.count_event("imported QUIC clients");
+                let relay = quic_relays.next().expect("each client has a state");
+                Transport::Quic(QuicConnection::import_state(
+                    relay,
+                    (key, stream),
+                    &mut worker.core,
+                ))
+            } else {
+                let (exchange, relay) = relays.next().expect("each client has a state");
+                let exchange = exchange
+                    .map(|state| Exchange::import_state(state, &service, &self.http_budget));
+                Transport::Tcp(TcpRelay::import_state(relay, stream, exchange), Vec::new())
+            };
             peer.borrow_mut().has_event = true;
             worker
                 .legs

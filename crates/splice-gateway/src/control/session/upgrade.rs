@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::{Lifecycle, Session};
 use crate::{
+    quic,
     tickets::TicketKeyState,
     upgrade::messages::{ListenerState, MapState},
 };
@@ -21,6 +22,9 @@ use crate::{
 struct OfferExtensions {
     #[serde(default)]
     ticket_keys: Vec<TicketKeyState>,
+    /// The format in which the sender can export its QUIC connections.
+    #[serde(default)]
+    quic_format: String,
 }
 
 impl Session {
@@ -33,19 +37,22 @@ impl Session {
         let incarnation = self.get_incarnation().context("it is still registering")?;
         let version = self.data_path.directory.get_map_version();
         let view = serde_json::to_string(&self.services.borrow().build_snapshot())?;
-        let extensions =
-            serde_json::to_string(&OfferExtensions { ticket_keys: self.ticketer.export_keys() })?;
+        let extensions = serde_json::to_string(&OfferExtensions {
+            ticket_keys: self.ticketer.export_keys(),
+            quic_format: quic::TRANSFER_FORMAT.into(),
+        })?;
         let snapshot_json = format!("{},{}", &view[..view.len() - 1], &extensions[1..]);
         let age = self.last_event_time.get().elapsed();
         Ok((MapState { version, age, snapshot_json }, incarnation))
     }
 
-    /// Applies a predecessor's map, and binds nothing.
+    /// Applies a predecessor's map, and binds nothing. Returns whether this process can import its
+    /// QUIC connections.
     pub(in crate::control) fn inherit_map(
         &self,
         map: &MapState,
         incarnation: Incarnation,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let view: GatewayView = serde_json::from_str(&map.snapshot_json)?;
         let extensions: OfferExtensions = serde_json::from_str(&map.snapshot_json)?;
         self.ticketer.import_keys(&extensions.ticket_keys);
@@ -59,13 +66,17 @@ impl Session {
         self.registered_incarnation.set(Some(incarnation));
         self.is_registered.set(true);
         self.last_event_time.set(Instant::now() - map.age);
-        Ok(())
+        Ok(extensions.quic_format == quic::TRANSFER_FORMAT)
     }
 
-    /// Starts to accept from a predecessor's listeners.
-    pub(in crate::control) fn inherit_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
+    pub(in crate::control) fn inherit_quic_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
         let udp_listeners = self.listeners.borrow_mut().inherit_sockets(listeners);
         self.predecessors.udp_listeners.replace(udp_listeners);
+    }
+
+    /// Starts to accept from a predecessor's listeners. Those for QUIC must come first.
+    pub(in crate::control) fn inherit_tcp_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
+        self.listeners.borrow_mut().inherit_sockets(listeners);
         self.update_admission();
     }
 

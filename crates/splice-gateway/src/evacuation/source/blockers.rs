@@ -9,9 +9,12 @@ use std::{
 use tokio::time::sleep;
 
 use super::{Plan, link};
-use crate::evacuation::{
-    Resources,
-    worker::{Survey, run_survey},
+use crate::{
+    evacuation::{
+        Resources,
+        worker::{Survey, run_survey},
+    },
+    quic::TRANSFER_FORMAT,
 };
 
 /// How long holders have to confirm that they can reassign a tunnel.
@@ -35,6 +38,15 @@ pub(super) async fn complete_plan(plan: &mut Plan, resources: &Resources) -> Vec
         blockers.push("it serves DNS on its public address, and that cannot move yet".into());
     }
     let greeting = link::check_target(plan, resources).await;
+    let quic_count = data_path.admission.count_quic_clients();
+    if quic_count > 0
+        && greeting.as_ref().is_ok_and(|it| !it.extensions.contains(&TRANSFER_FORMAT.into()))
+    {
+        blockers.push(format!(
+            "the release of gateway {} cannot import {quic_count} QUIC connections",
+            plan.target
+        ));
+    }
     let target = greeting.map(|welcome| plan.target_boot_id = welcome.boot_id);
     let errors = [own_ips, helper.check_helper().await, target].into_iter().filter_map(Result::err);
     blockers.extend(errors.map(|error| format!("{error:#}")));
@@ -47,12 +59,10 @@ pub(super) fn list_unmovable_connections(
     resources: &Resources,
 ) -> Vec<String> {
     let data_path = &resources.data_path;
-    let by_scheme = (survey.core.unmovable_client_counts.iter())
-        .map(|(scheme, count)| format!("{count} {scheme}:// connections cannot move yet"));
     let by_address = survey.client_counts.iter().filter(|(ip, _)| !ips.contains(ip)).map(|(ip, count)| {
         format!("{count} connections use {ip}, which is not an address of this machine in evacuation.public_networks")
     });
-    let mut blockers = Vec::from_iter(by_scheme.chain(by_address));
+    let mut blockers = Vec::from_iter(by_address);
     if let count @ 1.. = data_path.outbound.count_all_legs() {
         blockers.push(format!("{count} outbound connections of services cannot move yet"));
     }

@@ -8,7 +8,9 @@ use crate::data_path::DataPath;
 pub(super) fn create_classifier(data_path: Arc<DataPath>) -> DatagramClassifier {
     Box::new(move |flow, _payload| {
         let address = flow.public_address;
-        // A QUIC connection that started here could not move.
-        data_path.udp.flows.is_udp_address(address).then_some(RouteKey::UdpPort(address.port()))
+        if data_path.udp.flows.is_udp_address(address) {
+            return Some(RouteKey::UdpPort(address.port()));
+        }
+        data_path.quic.sockets.find_listener(address).map(|_| RouteKey::Quic)
     })
 }

@@ -20,6 +20,7 @@ use tokio::{
 
 use super::{
     Plan,
+    quic::QuicPackets,
     router::{Route, Router},
 };
 use crate::evacuation::{
@@ -48,6 +49,7 @@ pub(super) struct Link {
     inbox: (mpsc::UnboundedSender<TargetMessage>, Mutex<mpsc::UnboundedReceiver<TargetMessage>>),
     /// What workers have read from the socket of an exported UDP port.
     pub(super) diverted_frames: (mpsc::Sender<Vec<u8>>, Mutex<mpsc::Receiver<Vec<u8>>>),
+    quic_packets: QuicPackets,
     last_input_time: Cell<Instant>,
     /// Another `Hello` would open the evacuation again.
     is_closed: Cell<bool>,
@@ -62,11 +64,12 @@ pub(super) async fn check_target(plan: &Plan, resources: &Resources) -> Result<W
 }
 
 impl Link {
-    pub(super) fn new(steering: Arc<Steering>, router: Router) -> Self {
+    pub(super) fn new(steering: Arc<Steering>, router: Router, quic_packets: QuicPackets) -> Self {
         let ((sender, receiver), now) = (mpsc::unbounded_channel(), Instant::now());
         let (frame_sender, frame_receiver) = mpsc::channel(MAX_DIVERTED_FRAME_COUNT);
         Self {
             diverted_frames: (frame_sender, frame_receiver.into()),
+            quic_packets,
             steering,
             router: router.into(),
             outbox: RefCell::default(),
@@ -102,6 +105,7 @@ impl Link {
 
     /// Sends the frames of the batch in progress to `route`, starting with the buffered ones.
     pub(super) fn release_flows(&self, route: Route) {
+        self.quic_packets.release_batch();
         let is_local = route == Route::Local;
         let frames = self.router.borrow_mut().release_flows(route);
         match is_local {
@@ -117,6 +121,7 @@ impl Link {
         loop {
             let (mut readiness, mut frames) = (tap.readable().await?, Vec::new());
             let is_target_silent = self.is_target_silent();
+            self.update_quic_forwarding();
             for _ in 0..MAX_MESSAGE_FRAME_COUNT {
                 let Some(frame) = read_frame(&self.steering, &mut buffer) else {
                     readiness.clear_ready();
@@ -136,6 +141,17 @@ impl Link {
             let frame = frames.recv().await.expect("`self` has a sender");
             self.forward_frames(Vec::from_iter(self.route_frame(&frame, self.is_target_silent())));
         }
+    }
+
+    pub(super) async fn forward_quic_packets(&self) -> Infallible {
+        loop {
+            self.forward_frames(self.quic_packets.receive_frames(MAX_MESSAGE_FRAME_COUNT).await);
+        }
+    }
+
+    /// Applies the router's state to the QUIC packets that the workers read from now on.
+    pub(super) fn update_quic_forwarding(&self) {
+        self.quic_packets.update_forwarding(&self.router.borrow(), self.is_target_silent());
     }
 
     /// Dials the target again after each failure. Returns why the target counts as lost.
@@ -264,7 +280,8 @@ async fn dial_target(
         public_ips: plan.public_ips.clone(),
         has_public_ips: plan.public_ips.iter().all(|ip| own_ips.contains(ip)),
         map_version: data_path.applied_versions.get_lowest(),
-        connection_count: data_path.admission.count_clients(),
+        connection_count: (data_path.admission.count_clients())
+            .saturating_sub(data_path.admission.count_quic_clients()),
         buffer_bytes: budget.used(),
     };
     connection.sender.send_message(&hello).await?;

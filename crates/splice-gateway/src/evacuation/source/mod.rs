@@ -5,6 +5,7 @@ mod blockers;
 mod datagrams;
 mod flows;
 mod link;
+mod quic;
 mod router;
 mod run;
 

@@ -16,6 +16,8 @@ pub(in crate::evacuation) enum RouteKey {
     Tcp(Flow),
     /// Every plain UDP flow of this public port, new ones included.
     UdpPort(u16),
+    /// Every QUIC packet. The workers route those by their connection ID.
+    Quic,
 }
 
 /// Returns the key of a UDP datagram with this payload, or `None` if it must not start anything here.
@@ -73,6 +75,9 @@ impl Router {
             PacketKind::Other => None,
         };
         let Some(key) = key else { return self.is_forwarding.then_some(Route::Target) };
+        if key == RouteKey::Quic {
+            return Some(Route::Local);
+        }
         if self.frozen_keys.contains(&key) {
             self.buffered_bytes += frame.len();
             let has_space = self.buffered_bytes <= MAX_BUFFERED_BYTES;
@@ -82,7 +87,7 @@ impl Router {
         let is_local = match kind {
             PacketKind::ConnectionRequest(_) => {
                 self.local_keys.remove(&key);
-                !self.is_forwarding || (is_target_silent && self.can_accept_locally)
+                self.is_accepting_locally(is_target_silent)
             }
             _ => !self.is_forwarding || self.local_keys.contains(&key),
         };
@@ -93,6 +98,11 @@ impl Router {
             self.local_keys.insert(key);
         }
         Some(if is_local { Route::Local } else { Route::Target })
+    }
+
+    /// Returns whether a new connection starts here.
+    pub(super) fn is_accepting_locally(&self, is_target_silent: bool) -> bool {
+        !self.is_forwarding || (is_target_silent && self.can_accept_locally)
     }
 
     /// Buffers the frames of `keys` from now on. Call it before their state is exported.

@@ -21,6 +21,7 @@ use super::{
     datagrams::create_classifier,
     flows::{record_local_ports, take_flow_batch},
     link::Link,
+    quic::QuicPackets,
     router::Router,
 };
 use crate::evacuation::{
@@ -65,7 +66,12 @@ pub(super) async fn run_evacuation(
         sleep(RETRY_INTERVAL).await;
     };
     let classifier = create_classifier(resources.data_path.clone());
-    let link = Link::new(steering, Router::new(plan.public_ips.clone(), classifier, is_resumed));
+    let quic_packets = QuicPackets::new(resources.data_path.quic.clone(), &plan.target);
+    let link = Link::new(
+        steering,
+        Router::new(plan.public_ips.clone(), classifier, is_resumed),
+        quic_packets,
+    );
     let run = Run { evacuations, resources, plan, link, has_target_addresses: Cell::new(false) };
     let (is_batch_undecided, mut source) = (Cell::new(false), Source::default());
     let move_everything = async {
@@ -83,6 +89,7 @@ pub(super) async fn run_evacuation(
         let error = tokio::select! {
             error = run.link.maintain_connection(plan, resources) => error,
             Err(error) = run.link.route_frames() => error,
+            never = run.link.forward_quic_packets() => match never {},
             never = run.link.route_diverted_frames() => match never {},
         };
         // Such a batch times out, and resumes here.
@@ -201,6 +208,7 @@ impl Run<'_> {
             )));
         }
         self.link.router.borrow_mut().can_accept_locally = false;
+        self.link.update_quic_forwarding();
         let kernel_count =
             spawn_blocking(move || splice_net_admin::count_ownerless_sockets(&ips)).await??;
         // Those of another program, or of a client that has vanished, may last for minutes.

@@ -56,7 +56,7 @@ pub(super) async fn serve_source(
 ) -> Result<()> {
     let PeerConnection { identity, mut sender, mut receiver, .. } = peer;
     let boot_id = resources.data_path.settings.boot_id;
-    let welcome = Welcome { boot_id, extensions: Vec::new() };
+    let welcome = Welcome { boot_id, extensions: vec![crate::quic::TRANSFER_FORMAT.into()] };
     if hello.target_boot_id.is_some_and(|expected| expected != boot_id) {
         return sender.send_message(&Greeting::Ok(welcome)).await;
     }

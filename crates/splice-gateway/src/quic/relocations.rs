@@ -1,0 +1,220 @@
+//! Finds the connections that are not where their IDs say, because they have moved.
+//!
+//! A worker looks here only for a packet that its endpoint does not know. All gateways of a group
+//! share the reset key, so answering that packet with a stateless reset would end a live connection.
+
+use std::{collections::HashMap, mem, sync::Arc};
+
+use parking_lot::RwLock;
+use quinn_proto::ConnectionId;
+use splice_net_admin::Flow;
+use tokio::sync::mpsc;
+
+use super::{
+    QuicDriver, QuicResources,
+    connection_id::has_long_header,
+    forwarding::Owner,
+    ingress::{Datagram, transfer_to_worker},
+    message::{Hop, Message, OwnedDatagram},
+};
+
+/// Takes a client's packets to the target of an evacuation.
+pub(crate) type Outbox = mpsc::Sender<(Flow, Vec<u8>)>;
+
+#[derive(Default)]
+pub(crate) struct Relocations(RwLock<Table>);
+
+#[derive(Default)]
+struct Table {
+    /// Clients choose the IDs that are looked up, so the hash function is keyed.
+    locations: HashMap<ConnectionId, Location>,
+    /// Those of the batch in progress, and their packets.
+    frozen_ids: Vec<ConnectionId>,
+    frozen_datagrams: Vec<OwnedDatagram>,
+    /// The name of an evacuation's target.
+    target: Option<(Arc<str>, Outbox)>,
+    forwarding: Forwarding,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+enum Location {
+    /// This worker has imported the connection, and its client still has IDs of the exporter.
+    Worker(usize),
+    /// The connection is exported, and its commit is undecided or unconfirmed.
+    Frozen,
+    /// The gateway of this name has it.
+    Gateway(Arc<str>),
+}
+
+/// Which packets of unknown connections go to the target of an evacuation.
+#[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Forwarding {
+    #[default]
+    Nothing,
+    /// New connections start here.
+    ShortHeaders,
+    Everything,
+}
+
+/// Directs the IDs of an imported connection to its worker, until it is dropped.
+pub(super) struct InheritedIds {
+    relocations: Arc<Relocations>,
+    ids: Vec<ConnectionId>,
+    location: Location,
+}
+
+impl InheritedIds {
+    pub(super) fn new(
+        resources: &QuicResources,
+        ids: Vec<ConnectionId>,
+        worker_index: usize,
+    ) -> Self {
+        let (relocations, location) =
+            (resources.relocations.clone(), Location::Worker(worker_index));
+        relocations.0.write().locations.extend(ids.iter().map(|&id| (id, location.clone())));
+        Self { relocations, ids, location }
+    }
+}
+
+impl Drop for InheritedIds {
+    fn drop(&mut self) {
+        let locations = &mut self.relocations.0.write().locations;
+        for id in &self.ids {
+            // A further export may have replaced the location.
+            if locations.get(id) == Some(&self.location) {
+                locations.remove(id);
+            }
+        }
+        if locations.is_empty() {
+            locations.shrink_to_fit();
+        }
+    }
+}
+
+impl Relocations {
+    /// Starts an evacuation to the gateway `target`. It ends when the receiver of `outbox` is dropped.
+    pub(crate) fn set_target(&self, target: &str, outbox: Outbox) {
+        let table = &mut *self.0.write();
+        (table.target, table.forwarding) = (Some((target.into(), outbox)), Forwarding::Nothing);
+    }
+
+    pub(crate) fn set_forwarding(&self, forwarding: Forwarding) {
+        if self.0.read().forwarding != forwarding {
+            self.0.write().forwarding = forwarding;
+        }
+    }
+
+    /// Forgets the IDs of the connections that have left, unless an evacuation is in progress.
+    pub(crate) fn remove_departed_ids(&self) {
+        let table = &mut *self.0.write();
+        if table.get_open_target().is_none() {
+            table.locations.retain(|_, location| matches!(location, Location::Worker(_)));
+            table.locations.shrink_to_fit();
+        }
+    }
+
+    /// Buffers the packets of `ids` until [`QuicResources::release_frozen_ids`].
+    pub(super) fn freeze_ids(&self, ids: &[ConnectionId]) {
+        let table = &mut *self.0.write();
+        table.locations.extend(ids.iter().map(|&id| (id, Location::Frozen)));
+        table.frozen_ids.extend(ids);
+    }
+}
+
+impl Table {
+    fn get_open_target(&self) -> Option<&(Arc<str>, Outbox)> {
+        self.target.as_ref().filter(|(_, outbox)| !outbox.is_closed())
+    }
+}
+
+impl QuicResources {
+    /// Routes the buffered packets of a batch again. The connections that no worker has imported
+    /// since their export are the target's.
+    pub(crate) fn release_frozen_ids(&self) {
+        let table = &mut *self.relocations.0.write();
+        let Some((target, _)) = &table.target else { return };
+        for id in mem::take(&mut table.frozen_ids) {
+            if let Some(location @ Location::Frozen) = table.locations.get_mut(&id) {
+                *location = Location::Gateway(target.clone());
+            }
+        }
+        for datagram in mem::take(&mut table.frozen_datagrams) {
+            let worker_index = datagram.find_worker(self.mailboxes.get_worker_count());
+            self.mailboxes.send(worker_index, Message::Datagram(datagram.into()));
+        }
+    }
+}
+
+impl QuicDriver {
+    /// Passes on a packet for the unknown connection `id`, whose bytes name `owner`. Returns false
+    /// unless that connection has moved, or belongs to the target of an evacuation.
+    pub(super) fn relocate_datagram(
+        &self,
+        id: &ConnectionId,
+        owner: &Owner,
+        datagram: &Datagram,
+    ) -> bool {
+        let table = self.resources.relocations.0.read();
+        match table.locations.get(id) {
+            // This worker's own import may still be in its mailbox, so the packet follows it there.
+            Some(&Location::Worker(index)) => {
+                if index != self.worker_index || datagram.hop != Hop::Final {
+                    let datagram = Datagram { hop: Hop::Final, ..*datagram };
+                    transfer_to_worker(index, &datagram, &self.resources);
+                }
+            }
+            Some(Location::Frozen) => {
+                drop(table);
+                let mut table = self.resources.relocations.0.write();
+                if table.locations.get(id) != Some(&Location::Frozen) {
+                    drop(table);
+                    return self.relocate_datagram(id, owner, datagram);
+                }
+                table.frozen_datagrams.extend(OwnedDatagram::copy_from(datagram, &self.resources));
+            }
+            Some(Location::Gateway(name)) => match table.get_open_target() {
+                // The target returns a packet that it does not know, unless that is in an envelope.
+                Some((target, outbox)) if target == name && datagram.hop != Hop::FromGateway => {
+                    self.send_to_target(outbox, datagram);
+                }
+                _ => {
+                    let address = self.roster.find_forwarding_address(name);
+                    address.inspect(|&address| self.forward_to_gateway(address, datagram));
+                }
+            },
+            None => {
+                let Some((target, outbox)) = table.get_open_target() else { return false };
+                let required = match has_long_header(datagram.packet) {
+                    true => Forwarding::Everything,
+                    false => Forwarding::ShortHeaders,
+                };
+                let is_third_gateway = matches!(*owner, Owner::Peer(address)
+                    if Some(address) != self.roster.find_forwarding_address(target));
+                if table.forwarding < required
+                    || datagram.hop != Hop::FromClient
+                    || is_third_gateway
+                {
+                    return false;
+                }
+                self.send_to_target(outbox, datagram);
+            }
+        }
+        true
+    }
+
+    /// Returns whether the target of an evacuation gets the new connections.
+    pub(super) fn is_forwarding_attempts(&self) -> bool {
+        let table = self.resources.relocations.0.read();
+        table.forwarding == Forwarding::Everything && table.get_open_target().is_some()
+    }
+
+    fn send_to_target(&self, outbox: &Outbox, Datagram { path, packet, .. }: &Datagram) {
+        let flow =
+            Flow { client_address: path.client_address, public_address: path.public_address };
+        let metrics = &self.resources.recorder.metrics;
+        match outbox.try_send((flow, packet.to_vec())) {
+            Ok(()) => metrics.quic_forwarded_packets.inc(),
+            Err(_) => metrics.quic_dropped_packets.inc(),
+        };
+    }
+}

@@ -1,0 +1,115 @@
+"""An upgrade transfers QUIC and WebTransport connections, and the old process exits."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from aioquic.tls import CipherSuite
+
+from cluster import Cluster, run_dev_cluster
+from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault
+from ledger_clients import Ledger
+from quic_client import LedgerStream, QuicClient
+from quic_load import CLIENT_TYPES, QUIC_SCHEMES, run_quic_load, start_handshake
+from scripted_quic_client import create_scripted_service, start_observer, wait_for_event
+from test_gateway_upgrade import replace_process, wait_for_exit
+from test_link_sharing import stop_processes
+
+CLUSTER_OPTIONS = (
+    "--gateways=1",
+    "--control-nodes=1",
+    "--set=gateway.reuse_port=false",
+    "--set=gateway.worker_count=2",
+    "--set=gateway.timeouts.handshake_ms=120000",
+    "--set=gateway.timeouts.keepalive_ms=120000",
+)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def ledger(cluster: Cluster) -> Ledger:
+    return Ledger("ledger", cluster.create_service("ledger", *QUIC_SCHEMES), cluster.ca_file)
+
+
+def test_lossy_clients_continue_through_failed_and_committed_upgrades(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    with run_quic_load(cluster, [ledger], upgrader.gateway.public_ip, 3, loss_share=0.02) as load:
+        for worker_count in [2, 3, 1]:
+            upgrader.expect_failure(inject_fault("sendmsg", COMMIT_NUMBER, "error=EIO"))
+            with upgrader.change_config({"worker_count": worker_count}):
+                replace_process(upgrader)
+            cluster.run_command("move", "ledger")
+            load.wait_for_progress()
+        assert upgrader.gateway.read_gateway_metric("connections") == len(load.clients)
+
+
+def test_silent_client_keeps_its_keys_and_first_ids_through_upgrades(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    """The clients read nothing meanwhile, so their IDs name a process that is gone."""
+    address = upgrader.gateway.public_ip, ledger.ports["quic"]
+    suites = [it for it in CipherSuite if it != CipherSuite.EMPTY_RENEGOTIATION_INFO_SCSV]
+    streams = [LedgerStream(QuicClient(cluster, address, cipher_suites=[it])) for it in suites]
+    for _ in range(2):
+        first_ids = [stream.client.quic._peer_cid.cid for stream in streams]
+        for stream in streams:
+            stream.exchange_requests()
+            stream.client.quic.request_key_update()
+            stream.exchange_requests()
+        for worker_count in [5, 3]:
+            with upgrader.change_config({"worker_count": worker_count}):
+                replace_process(upgrader)
+        for stream, first_id in zip(streams, first_ids, strict=True):
+            stream.client.rebind_socket()
+            stream.exchange_requests(2, 60_000)
+            assert stream.client.quic._peer_cid.cid != first_id
+
+
+def test_unfinished_handshakes_follow_to_the_successor(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    ip = upgrader.gateway.public_ip
+    clients = [start_handshake(cluster, ip, ledger, scheme) for scheme in QUIC_SCHEMES]
+    pids = [upgrader.upgrade_gateway(), upgrader.upgrade_gateway()]
+    streams = [LedgerStream(client) for client in clients]
+    for stream in streams:
+        stream.exchange_requests()
+    wait_for_exit(*pids)
+    for stream in streams:
+        stream.exchange_requests()
+
+
+@pytest.mark.parametrize("scheme", QUIC_SCHEMES)
+def test_blocked_input_and_a_close_reach_the_service(
+    cluster: Cluster, upgrader: Upgrader, scheme: str
+) -> None:
+    address = upgrader.gateway.public_ip, create_scripted_service(cluster)[scheme]
+    observer, client = (CLIENT_TYPES[scheme](cluster, address) for _ in range(2))
+    start_observer(client)
+    observer_id = start_observer(observer)
+    with stop_processes(cluster.get_holder("scripted")["pid"]):
+        stream_id = client.open_stream(is_unidirectional=True)
+        client.quic.send_stream_data(stream_id, bytes(25_000), end_stream=True)
+        client.flush_packets()
+        client.close_session(0, "")
+        upgrader.upgrade_gateway()
+    wait_for_event(observer, observer_id, "input 25000")
+
+
+def test_connection_outlives_its_listen_url_and_an_upgrade(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    stream = LedgerStream(QuicClient(cluster, (upgrader.gateway.public_ip, ledger.ports["quic"])))
+    stream.exchange_requests()
+    cluster.run_command(
+        "service", "update", "ledger", f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
+    )
+    for _ in range(2):
+        replace_process(upgrader)
+        stream.exchange_requests()
