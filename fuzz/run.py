@@ -15,6 +15,8 @@ FUZZ_DIRECTORY = Path(__file__).resolve().parent
 ROOT = FUZZ_DIRECTORY.parent
 GOLDEN_DIRECTORY = ROOT / "tools/splice-golden/0.2.0"
 UPGRADE_SAMPLES = ROOT / "tools/splice-golden/gateway-upgrade-1/samples.txt"
+# The offsets of quinn's states in quic_tunnel.bin.
+QUINN_STATE_RANGES = [(585, 4382), (4744, 6189)]
 
 UPGRADE_REQUEST = (
     b"GET /a HTTP/1.1\r\nHost: a.test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -49,6 +51,12 @@ CLOSE_CAPSULE_FRAME = bytes.fromhex("0008 6843 05 00000007 78")
 def read_hexadecimal_column(path: Path, first_word: str, column_index: int) -> list[bytes]:
     rows = [line.split() for line in path.read_text().splitlines()]
     return [bytes.fromhex(row[column_index]) for row in rows if row[:1] == [first_word]]
+
+
+def list_quinn_states() -> list[bytes]:
+    """Return the states in the sample tunnel."""
+    tunnel = UPGRADE_SAMPLES.with_name("quic_tunnel.bin").read_bytes()
+    return [tunnel[start:end] for start, end in QUINN_STATE_RANGES]
 
 
 def list_seeds() -> dict[str, list[bytes]]:
@@ -96,6 +104,7 @@ def list_seeds() -> dict[str, list[bytes]]:
             b"\3exec splice sidecar -- python a.py",
             b'\4{"main": "a.js"}',
         ],
+        "quic_state": list_quinn_states(),
         "service_input": [chunk_len + request for request in requests],
         "sidecar": [
             (GOLDEN_DIRECTORY.parent / "0.1.0/sidecar_snapshot.bin").read_bytes(),

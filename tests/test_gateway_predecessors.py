@@ -16,7 +16,12 @@ from ledger_clients import Ledger
 from node_maintenance import reload_node
 from test_gateway_upgrade_faults import open_client
 
-CLUSTER_OPTIONS = ("--gateways=1", "--control-nodes=1", "--set=gateway.reuse_port=false")
+CLUSTER_OPTIONS = (
+    "--gateways=1",
+    "--control-nodes=1",
+    "--set=gateway.reuse_port=false",
+    "--set=gateway.quic.inherit_connections=false",
+)
 
 
 @pytest.fixture
@@ -39,7 +44,7 @@ def test_control_hears_the_links_and_silent_holders_of_a_predecessor(
     async def run_client() -> None:
         async with open_client(ledger, upgrader, "quic") as check_request:
             for _ in range(2):
-                upgrader.upgrade_without_quic()
+                upgrader.upgrade_gateway()
             limit_bytes = upgrader.gateway.read_metrics()["splice_gateway_budget_limit_bytes"]
             wait_until(lambda: get_heartbeat()["budget_limit_bytes"] > limit_bytes, "a summary")
             assert get_heartbeat()["link_count"] >= 1
@@ -59,7 +64,7 @@ def test_predecessor_follows_a_reload_of_control_addresses(
 ) -> None:
     async def run_client() -> None:
         async with open_client(ledger, upgrader, "quic"):
-            upgrader.upgrade_without_quic()
+            upgrader.upgrade_gateway()
             with upgrader.change_config({"control_addresses": [address]}):
                 assert reload_node(upgrader.gateway).startswith("reloaded")
             message = (
@@ -83,11 +88,11 @@ def test_wildcard_and_specific_address_replace_each_other_beside_quic_clients(
     async def run_clients() -> None:
         async with open_client(ledger, upgrader, "quic") as check_first:
             with upgrader.change_config({"public_ips": []}):
-                upgrader.upgrade_without_quic()
+                upgrader.upgrade_gateway()
             own_ip, upgrader.gateway.public_ip = upgrader.gateway.public_ip, "127.0.0.1"
             async with open_client(ledger, upgrader, "quic") as check_second:
                 upgrader.gateway.public_ip = own_ip
-                upgrader.upgrade_without_quic()
+                upgrader.upgrade_gateway()
                 async with open_client(ledger, upgrader, "quic"):
                     await check_first()
                     await check_second()

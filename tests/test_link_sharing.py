@@ -95,6 +95,8 @@ def test_link_is_shared_again_after_moves_and_a_failed_upgrade(
             cluster.run_command(*command)
             wait_for_links(cluster, 1)
         upgrader.upgrade_gateway()
+        wait_for_links(cluster, 1)
+        upgrader.upgrade_without_quic()
         cluster.run_command("move", "ledger")
         wait_for_links(cluster, 2)
 

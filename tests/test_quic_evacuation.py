@@ -9,10 +9,10 @@ from playwright.sync_api import expect, sync_playwright
 from browser_chat import open_chat_pages, send_chat_messages
 from cluster import Node, wait_until
 from conftest import CHROMIUM_ARGUMENTS
-from gateway_evacuation import run_evacuation_lab
+from gateway_evacuation import repeat_in_thread, run_evacuation_lab
 from quic_client import LedgerStream, QuicClient
 from quic_load import QUIC_SCHEMES, run_quic_load, start_handshake
-from test_gateway_evacuation import expect_refusal, repeat_in_thread
+from test_gateway_evacuation import expect_refusal
 
 LONG_TIMEOUTS = [f"--set=gateway.timeouts.{it}_ms=120000" for it in ["handshake", "keepalive"]]
 

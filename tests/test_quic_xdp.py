@@ -216,7 +216,8 @@ def test_successor_attaches_once_its_predecessor_has_exited(direct_lab: Lab) -> 
         old_stream.client.close()
         new_stream.client.run_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"))
         check_xdp_use(lab, new_stream)
-        upgrader.upgrade_gateway()
+        pid = upgrader.upgrade_gateway()
+        wait_until(lambda: not is_process_running(pid), "the predecessor to exit")
         wait_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"), "the next attachment")
         check_xdp_use(lab, new_stream)
 

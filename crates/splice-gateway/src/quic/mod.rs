@@ -47,6 +47,8 @@ mod timers;
 mod tls;
 mod traffic_keys;
 mod transfer;
+#[cfg(test)]
+mod transfer_tests;
 mod webtransport;
 mod window;
 mod withheld_credit;

@@ -18,11 +18,18 @@ use crate::config::Config;
 /// One end of a connection that runs on a simulated clock.
 pub(super) struct Peer {
     pub(super) remote_address: SocketAddr,
-    endpoint: Endpoint,
-    connection: Option<Connection>,
+    pub(super) endpoint: Endpoint,
+    pub(super) connection: Option<Connection>,
+    server_config: Option<Arc<ServerConfig>>,
 }
 
 impl Peer {
+    /// Forgets the connection.
+    pub(super) fn replace_endpoint(&mut self) {
+        self.endpoint = Endpoint::new(Arc::default(), self.server_config.clone(), true, None);
+        self.connection = None;
+    }
+
     pub(super) fn poll_packets(&mut self, now: Instant) -> Vec<Vec<u8>> {
         let Some(connection) = &mut self.connection else { return Vec::new() };
         connection.handle_timeout(now);
@@ -81,7 +88,8 @@ pub(super) fn connect_peers(config: &Config, now: Instant) -> [Peer; 2] {
     server_config.transport_config(Arc::new(build_transport_config(config)));
     let address = "127.0.0.1:1".parse().unwrap();
     let mut peers = [None, Some(Arc::new(server_config))].map(|server_config| Peer {
-        endpoint: Endpoint::new(Arc::default(), server_config, true, None),
+        endpoint: Endpoint::new(Arc::default(), server_config.clone(), true, None),
+        server_config,
         connection: None,
         remote_address: address,
     });

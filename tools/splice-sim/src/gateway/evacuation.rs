@@ -321,7 +321,9 @@ impl Gateway {
             for peer in peers.iter().map(|peer| peer.borrow()) {
                 let opened = environment.checker.connections[peer.connection_index].generation;
                 let is_fenced = opened.0 > 0 && Some(opened) < generation;
-                assert!(peer.may_fail || !is_fenced, "P1: a fenced tunnel is imported");
+                // The loss of its tunnel closes a QUIC client at once.
+                let has_failed = peer.may_fail || peer.is_closed;
+                assert!(has_failed || !is_fenced, "P1: a fenced tunnel is imported");
             }
         }
     }
