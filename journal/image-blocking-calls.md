@@ -36,6 +36,9 @@ Linux gives it too. Whoever resumes the thread finds the remainder again from th
 All 26 new tests failed on the previous engine. One found another fault: a Unix socket that `sendfile` has filled holds more bytes than `send`
 can put back, which aborted the move. The target now enlarges the buffer for the refill.
 
+In a stress run, eight threads exchanged blocks of 700 KB with `writev` and `MSG_WAITALL` over TCP and Unix sockets, half of them with timeouts. Each
+thread got an ignored signal about every millisecond, through 40 moves. All 28,502 blocks were complete and correct.
+
 ## What remains
 
 **The start of a call is unknown.** The thread has run by the time of its stop, which overwrites the scheduler's record of when it blocked.
