@@ -11,9 +11,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
 from cluster import Cluster
+from differential.driver import run_redis
 from go_programs import TIMEOUT_S, LineClient, build_go_program
 from sidecar_commands import build_python_command, wrap_in_sidecar
 from splice_sdk._encoding import encode_frame
@@ -96,6 +98,29 @@ def test_rollout_is_refused_while_a_handler_hangs(service: Service) -> None:
     assert hung.recv(TIMEOUT_S) == "undeclared 2 2 2"
     assert service.deploy_revision("third") is None
     assert send_request(hung) == "third 4 3 1"
+
+
+@pytest.mark.parametrize("service", ["asgi"], indirect=True)
+def test_rollout_is_refused_while_a_send_waits_for_a_slow_client(service: Service) -> None:
+    url = "ws://{}:{}".format(*service.address)
+    with connect(url, proxy=None, max_queue=1, ping_interval=None) as client:
+        assert len(send_request(client, "flood")) == 1 << 16
+        assert "a send to the slow client of stream" in str(service.deploy_revision("second"))
+        assert all(client.recv(TIMEOUT_S) == bytes(1 << 16) for _ in range(1023))
+        assert client.recv(TIMEOUT_S) == "undeclared 1 1 1"
+        assert service.deploy_revision("third") is None
+        assert send_request(client) == "third 2 2 1"
+
+
+@pytest.mark.parametrize("service", ["asgi"], indirect=True)
+def test_subscription_that_is_not_repeated_closes_with_status_1012(service: Service) -> None:
+    subscriber, other = service.connect_client(), service.connect_client()
+    with run_redis() as url:
+        assert send_request(subscriber, url) == "undeclared 1 1 1"
+        assert service.deploy_revision("second") is None
+        with pytest.raises(ConnectionClosed, match="received 1012"):
+            subscriber.recv(TIMEOUT_S)
+        assert send_request(other) == "second 2 1 1"
 
 
 def test_rollout_splits_none_of_the_slow_handlers_that_overlap(service: Service) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import sys
 
+import redis.asyncio as redis
 from starlette.applications import Starlette
 from starlette.routing import WebSocketRoute
 from starlette.websockets import WebSocket
@@ -31,6 +32,13 @@ async def serve_client(websocket: WebSocket) -> None:
             asgi.get_context().send(1, "x" * (8 << 20))
             asgi.get_context().finish_service()
             os._exit(0)
+        elif text == "flood":
+            for _ in range(1024):
+                await websocket.send_bytes(bytes(1 << 16))
+        elif text.startswith("redis://"):
+            # A restart does not repeat this subscription.
+            await (pubsub := redis.from_url(text).pubsub()).subscribe("news")
+            await pubsub.get_message(timeout=60)
         elif text == "slow":
             await asyncio.sleep(1.5)
         websocket.state.count = getattr(websocket.state, "count", 0) + 1
