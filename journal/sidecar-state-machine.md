@@ -63,7 +63,14 @@ For an ordinary move, the hook waits for a client, the client for a checkpoint, 
 | **Refuse the move after 4 s, and end the hook where that is safe.** | Chosen. |
 
 Python withholds events during such a hook, so equal snapshots before and inside it prove that it has changed nothing. Cancelling it then equals
-a failover to the checkpoint before it. TypeScript can only abort the signal. A hook that goes on still costs the replica, once for each process.
+a failover to the checkpoint before it. TypeScript can only abort the signal. A hook that went on still cost the replica, once for each process,
+and an overdue freeze hook always did.
+
+**So the checkpoint now waits 20 s for the work of a move, and the replica then takes over.** Both objections to those two options have gone: the failover bounds
+the stall, and an exit with the cause `Terminated` does not count toward a takeover. The holder refuses the move after 8 s, so that no attempt repeats the stall.
+
+The cost is time. With a replica, an overdue freeze hook stalls clients until it ends, and no longer for 1.3 s. The SDK cannot tell a hook from a handler that
+starts during the move, so such a handler gets the same 20 s, and then runs again on the replica.
 
 ## A handler that waits for withheld input
 

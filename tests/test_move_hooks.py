@@ -123,9 +123,8 @@ def test_sigterm_fails_over_if_a_hook_never_ends(bank: Bank, scenario: str) -> N
     assert bank.deposit_amount(client, 1) == 101
 
 
-@pytest.mark.parametrize("has_replica", [False, True])
-def test_overdue_freeze_hook_ends_while_clients_are_served(bank: Bank, has_replica: bool) -> None:
-    bank.start_service("slow_freeze", has_replica)
+def test_overdue_freeze_hook_ends_while_clients_are_served(bank: Bank) -> None:
+    bank.start_service("slow_freeze")
     client = bank.connect_client()
     assert bank.deposit_amount(client, 100) == 100
     move = bank.start_move("--max-attempts=1")

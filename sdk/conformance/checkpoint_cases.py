@@ -64,13 +64,16 @@ def check_checkpoint_waits_for_the_drain_hook(sidecar: FakeSidecar) -> None:
     assert {sidecar.read_frame(), sidecar.read_frame()} == {Frame("Drained"), build_snapshot()}
 
 
-def check_checkpoint_fails_inside_an_overdue_freeze_hook(sidecar: FakeSidecar) -> None:
+def check_checkpoint_waits_for_an_overdue_freeze_hook(sidecar: FakeSidecar) -> None:
     activate_service(sidecar)
     sidecar.send_frames(Frame("Track", 1))
     abort_inside_hook(sidecar, "freeze")
+    sidecar.send_frames(ECHO_REQUEST)
+    sidecar.expect_frames(ECHO_REPLY)
     sidecar.send_frames(Frame("Checkpoint"))
-    assert sidecar.read_frame().type == "Failed"
+    sidecar.expect_silence()
     sidecar.send_frames(Frame("Track", 0), ECHO_REQUEST, Frame("Track", 1), Frame("Copy"))
+    assert sidecar.read_frame().type == "Failed"
     sidecar.expect_frames(ECHO_REPLY)
     sidecar.expect_silence()
     sidecar.send_frames(build_instruction("continue"))

@@ -12,17 +12,17 @@ export class MoveHooks {
   /** The `handleAbort` that is queued behind that hook. */
   #queuedAbort?: Promise<void>;
   #hasCalledFreeze = false;
-  #hasDrainCostReplica = false;
+  #wasDrainOverdue = false;
 
   constructor(
     private readonly service: Service,
     private readonly state: InstanceState,
   ) {}
 
-  /** With `isProtected`, it refuses the move before a checkpoint that waits drops the replica. */
+  /** With `isProtected`, it refuses the move if the hook stalls checkpoints, and so clients. */
   async callDrainHook(move: MoveInfo, isProtected: boolean): Promise<void> {
     const { holds, timeouts } = this.state;
-    if (isProtected && this.#hasDrainCostReplica) throw this.#buildDrainRefusal();
+    if (isProtected && this.#wasDrainOverdue) throw this.#buildDrainRefusal();
     const oldWork = holds.findBlocker(performance.now() - timeouts.refusal_age_ms);
     if (this.#queuedAbort && oldWork && !move.isForced) throw new MoveRefusedError(oldWork);
     if (this.#queuedAbort) await this.#queuedAbort.then(() => move.signal.throwIfAborted());
@@ -42,7 +42,7 @@ export class MoveHooks {
     controller.abort("the move was aborted");
     const completion = outcome.catch(() => {});
     if (!(await waitWithTimeout(completion, timeouts.drain_hook_end_ms)))
-      this.#hasDrainCostReplica = true;
+      this.#wasDrainOverdue = true;
     throw this.#buildDrainRefusal();
   }
 
@@ -79,12 +79,6 @@ export class MoveHooks {
       this.#queuedAbort = undefined;
       hold.release();
     });
-  }
-
-  /** A checkpoint that waited for an overdue hook would stall the clients again. */
-  checkCheckpointPossible(): void {
-    if (this.#queuedAbort && this.#running?.freezeDeadline)
-      throw new Error("handleFreeze has outlasted the freeze timeout");
   }
 
   #awaitHook(name: string, result: unknown, freezeDeadline?: number): unknown {

@@ -108,7 +108,6 @@ export class Source {
         return this.#freezeService();
       case Event.Checkpoint:
         this.#isCheckpointRunning = true;
-        this.hooks.checkCheckpointPossible();
         this.scheduler.suspendQueues();
         return callWhenIdle(this.state, () => this.#sendSnapshot(), this.#move.signal);
     }

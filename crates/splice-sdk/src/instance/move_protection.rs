@@ -96,6 +96,16 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
     }
 
+    /// Ends the move for good, because its next attempt would stall the clients again.
+    pub(super) fn refuse_move_with_slow_hook(&mut self, driver: &mut impl Driver<Socket = K>) {
+        let deferred_epoch = self.move_protection.deferred_grant.take().map(|it| it.target.epoch);
+        if let Some(epoch) = self.source.as_ref().map(|source| source.epoch).or(deferred_epoch) {
+            let failure = MoveFailure::Refused(TransferError::SlowMoveHook.to_string());
+            self.context.holder.abort_move(epoch, failure);
+            self.apply_actions(driver);
+        }
+    }
+
     /// Returns whether the source must neither copy ahead nor start its pause.
     pub(super) fn must_defer_copy(&self) -> bool {
         self.is_checkpoint_pending()

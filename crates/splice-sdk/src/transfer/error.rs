@@ -45,6 +45,8 @@ pub(crate) enum TransferError {
     Refused(String),
     #[error("a MoveHold deferred a checkpoint for more than the freeze timeout of {0:?}")]
     HoldTimeout(Duration),
+    #[error("a move hook, or a handler, has blocked the replica's checkpoint")]
+    SlowMoveHook,
     #[error("the replica answered no probe; allow UDP between the private addresses of hosts")]
     NoProbeAnswer,
     #[error("the replica has discarded its checkpoint")]

@@ -174,7 +174,7 @@ class Source:
 
     async def _call_protected_drain_hook(self) -> None:
         """A hook that has changed nothing can be cancelled, because it leaves nothing half done."""
-        self._hooks.check_drain_keeps_replica()
+        self._hooks.check_drain_is_short()
         await self._hooks.wait_for_earlier_hooks()
         initial_state = None
 
@@ -294,7 +294,6 @@ class ReplicaSource(Source):
 
     async def _finish_work(self) -> None:
         self._state.is_checkpoint_pending = True
-        self._hooks.check_checkpoint_possible()
         await wait_until_idle(self._state)
 
     def _start_tracking(self) -> OrderedDict[int, None]:

@@ -26,14 +26,14 @@ class MoveHooks:
         # While `handle_freeze` runs: until when an abort keeps the clients waiting for it.
         self._freeze_deadline: float | None = None
         self._has_called_freeze = False
-        self._has_drain_cost_replica = False
+        self._was_drain_overdue = False
 
     async def call_drain_hook(self) -> None:
         await self.wait_for_earlier_hooks()
         await self._call_hook("handle_drain", self._service.handle_drain)
 
     async def call_protected_drain_hook(self, can_cancel: Callable[[], Awaitable[bool]]) -> None:
-        """Refuse the move before a checkpoint that waits for `handle_drain` drops the replica."""
+        """Refuse the move if `handle_drain` stalls the checkpoints, and with them the clients."""
         timeouts, hook = self._state.timeouts, self._service.handle_drain
         with contextlib.suppress(HookTimeoutError):
             return await self._call_hook("handle_drain", hook, timeout_s=timeouts.drain_hook_s)
@@ -41,11 +41,11 @@ class MoveHooks:
             if await can_cancel():
                 task.cancel()
             await asyncio.wait([task], timeout=timeouts.drain_hook_end_s)
-            self._has_drain_cost_replica = not task.done()
+            self._was_drain_overdue = not task.done()
         raise self._build_drain_refusal()
 
-    def check_drain_keeps_replica(self) -> None:
-        if self._has_drain_cost_replica:
+    def check_drain_is_short(self) -> None:
+        if self._was_drain_overdue:
             raise self._build_drain_refusal()
 
     def _build_drain_refusal(self) -> MoveRefusedError:
@@ -75,11 +75,6 @@ class MoveHooks:
             logger.warning("handle_freeze has outlasted the freeze timeout; client events resume")
         hold = Hold(self._state, "handle_abort").acquire()
         self._abort_task = asyncio.Task(self._run_abort_hook_after(self._hook_task, hold))
-
-    def check_checkpoint_possible(self) -> None:
-        """A checkpoint that waited for an overdue hook would stall the clients again."""
-        if self._abort_task and self._freeze_deadline:
-            raise TimeoutError("handle_freeze has outlasted the freeze timeout")
 
     async def wait_for_earlier_hooks(self) -> None:
         while task := self._abort_task or self._hook_task:
