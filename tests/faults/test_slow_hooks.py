@@ -9,11 +9,10 @@ import pytest
 from test_move_hooks import Bank, bank
 
 __all__ = ["bank"]
+pytestmark = pytest.mark.full_matrix
 
 
-@pytest.mark.parametrize(
-    "scenario", ["slow_freeze", pytest.param("slow_drain", marks=pytest.mark.full_matrix)]
-)
+@pytest.mark.parametrize("scenario", ["slow_drain", "slow_freeze"])
 def test_slow_hook_keeps_the_replica(bank: Bank, scenario: str) -> None:
     bank.start_service(scenario, has_replica=True)
     client, replica_pids = bank.connect_client(), bank.get_replica_pids()
@@ -31,7 +30,6 @@ def test_slow_hook_keeps_the_replica(bank: Bank, scenario: str) -> None:
     assert bank.deposit_amount(client, 1) == 102
 
 
-@pytest.mark.full_matrix
 @pytest.mark.parametrize("scenario", ["hung_drain", "hung_freeze"])
 def test_replica_takes_over_from_a_hook_that_never_ends(bank: Bank, scenario: str) -> None:
     bank.start_service(scenario, has_replica=True)
