@@ -150,6 +150,9 @@ class Round:
         else:
             self.lab.heal_partitions()
 
+    def may_fail(self, fault: str, phase_name: str) -> bool:
+        return fault == "kill"
+
     def try_evacuation(self) -> bool:
         arguments = ["gateway", "evacuate", self.source.name, f"--to={self.target.name}"]
         result = self.lab.run_command(*arguments, "--timeout=60", check=False)
@@ -171,7 +174,7 @@ class Round:
             move.result()
             is_evacuated = first_attempt.result()
         if not is_evacuated:
-            assert fault == "kill", "a needless failure"
+            assert self.may_fail(fault, phase_name), "a needless failure"
             wait_until(self.try_evacuation, "another evacuation to succeed")
 
 

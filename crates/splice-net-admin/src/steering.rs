@@ -20,7 +20,10 @@ use crate::{
     programs::{
         INJECTION_MARK, KEY_LEN, build_egress_program, build_ingress_program,
         build_injection_program, encode_address_key, encode_flow_key,
-        shared::{DIVERSION_KEY, SHARED_INJECTION_MARK, build_fence_program, build_shared_program},
+        shared::{
+            DIVERSION_KEY, SHARED_INJECTION_MARK, build_fence_program,
+            build_network_injection_program, build_shared_program,
+        },
     },
     syscalls::{self, Hook},
 };
@@ -87,6 +90,18 @@ impl Steering {
         let program =
             build_fence_program(networks, self.keys.as_fd(), find_interface(SHARED_TAP_NAME)?);
         self.links.extend(attach_programs([(program, find_interface(interface)?, Hook::Ingress)])?);
+        Ok(())
+    }
+
+    /// Extends [`Self::attach_interface`] to a second interface, which has the packets of `networks`.
+    pub fn attach_second_interface(&mut self, interface: &str, networks: &[IpNet]) -> Result<()> {
+        let (index, keys) = (find_interface(interface)?, self.keys.as_fd());
+        let tap_index = find_interface(&syscalls::get_tap_name(&self.tap)?)?;
+        self.links.extend(attach_programs([
+            (build_network_injection_program(networks, index), tap_index, Hook::Ingress),
+            (build_egress_program(keys), index, Hook::Egress),
+            (build_ingress_program(keys, tap_index), index, Hook::Ingress),
+        ])?);
         Ok(())
     }
 

@@ -96,13 +96,26 @@ pub(crate) fn disconnect_socket(socket: &impl AsFd) -> io::Result<()> {
 
 /// Turns an open `/dev/net/tun` into a TAP device without frame prefix, and returns its name.
 pub(crate) fn create_tap_device(file: &impl AsFd, name_template: &str) -> io::Result<String> {
-    // SAFETY: the structure consists of integers, and of a pointer that `TUNSETIFF` ignores.
+    send_tap_request(file, libc::TUNSETIFF, name_template)
+}
+
+pub(crate) fn get_tap_name(file: &impl AsFd) -> io::Result<String> {
+    send_tap_request(file, libc::TUNGETIFF, "")
+}
+
+/// `operation` is `TUNSETIFF` or `TUNGETIFF`. Returns the device's name.
+fn send_tap_request(
+    file: &impl AsFd,
+    operation: libc::Ioctl,
+    name_template: &str,
+) -> io::Result<String> {
+    // SAFETY: the structure consists of integers, and of a pointer that both operations ignore.
     let mut request: libc::ifreq = unsafe { mem::zeroed() };
     let name = request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut();
     name.zip(name_template.bytes()).for_each(|(target, byte)| *target = byte as _);
     request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI) as _;
-    // SAFETY: `TUNSETIFF` reads and writes one `ifreq`.
-    let result = unsafe { libc::ioctl(file.as_fd().as_raw_fd(), libc::TUNSETIFF, &mut request) };
+    // SAFETY: both operations access one `ifreq`.
+    let result = unsafe { libc::ioctl(file.as_fd().as_raw_fd(), operation, &mut request) };
     check_result(result.into())?;
     Ok(request.ifr_name.iter().take_while(|it| **it != 0).map(|&it| it as u8 as char).collect())
 }

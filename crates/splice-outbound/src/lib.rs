@@ -10,4 +10,4 @@ mod sockets;
 
 pub use acceptor::Acceptor;
 pub use event_loop::{Driver, DriverGuard, EventLoop};
-pub use sockets::Sockets;
+pub use sockets::{Sockets, read_keepalive};

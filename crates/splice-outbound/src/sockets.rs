@@ -34,6 +34,8 @@ pub struct Sockets {
     pub credentials: Option<Credentials>,
     /// A leg is bound to the first of its family, if any.
     pub source_ips: Vec<IpAddr>,
+    /// These follow `source_ips`. No interface has them yet.
+    pub pending_ips: Vec<IpAddr>,
     /// Returns `None` if a leg to this address would take a reserved descriptor.
     pub admit_leg: Box<dyn Fn(IpAddr) -> Option<Permit> + Send>,
     pub(crate) registry: Registry,
@@ -55,6 +57,7 @@ impl Sockets {
         Self {
             credentials: None,
             source_ips: Vec::new(),
+            pending_ips: Vec::new(),
             admit_leg: Box::new(|_| Some(Box::new(()))),
             registry,
             entries: FxHashMap::default(),
@@ -108,6 +111,19 @@ impl Sockets {
         }
     }
 
+    /// Drops the socket `key` without a reset, because the caller has a copy.
+    pub fn release_stream(&mut self, key: SocketKey) {
+        self.remove_stream(key);
+    }
+
+    fn remove_stream(&mut self, key: SocketKey) -> Option<Stream> {
+        let Entry { mut stream, token, .. } = self.entries.remove(&key)?;
+        self.keys.remove(&token);
+        // A copy of the descriptor, as in an upgrade that has failed, would keep it registered.
+        let _ = self.registry.deregister(&mut stream);
+        Some(stream)
+    }
+
     fn get_entry(&mut self, key: SocketKey) -> io::Result<&mut Entry> {
         self.entries.get_mut(&key).ok_or(ErrorKind::NotConnected.into())
     }
@@ -119,7 +135,10 @@ impl Network for Sockets {
         let socket = Socket::new(Domain::for_address(destination), Type::STREAM, None)?;
         configure_stream(&socket)?;
         set_buffer_size(&socket, LEG_BUFFER_BYTES)?;
-        if let Some(&ip) = self.source_ips.iter().find(|ip| ip.is_ipv4() == destination.is_ipv4()) {
+        let mut ips = self.source_ips.iter().chain(&self.pending_ips);
+        if let Some(&ip) = ips.find(|ip| ip.is_ipv4() == destination.is_ipv4()) {
+            // The option covers both versions.
+            socket.set_freebind_v4(self.pending_ips.contains(&ip))?;
             set_integer_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
             socket.bind(&SocketAddr::new(ip, 0).into())?;
         }
@@ -189,16 +208,29 @@ impl Network for Sockets {
     }
 
     fn close(&mut self, key: SocketKey, is_clean: bool) {
-        let Some(Entry { mut stream, token, .. }) = self.entries.remove(&key) else { return };
-        self.keys.remove(&token);
-        // A copy of the descriptor, as in an upgrade that has failed, would keep it registered.
-        let _ = self.registry.deregister(&mut stream);
+        let Some(stream) = self.remove_stream(key) else { return };
         let _ = SockRef::from(stream.socket()).set_linger((!is_clean).then_some(Duration::ZERO));
     }
 
     fn draw_session_id(&mut self) -> SessionId {
         SessionId(rand::random())
     }
+}
+
+/// Returns the options that [`Network::set_keepalive`] would need to reproduce those of `socket`.
+pub fn read_keepalive(socket: &impl AsFd) -> io::Result<Keepalive> {
+    let socket = SockRef::from(socket);
+    // The kernel keeps each of these in 32 bits.
+    let user_timeout_ms = socket.tcp_user_timeout()?.unwrap_or_default().as_millis() as u32;
+    if !socket.keepalive()? {
+        return Ok(Keepalive { idle_s: 0, interval_s: 0, probe_count: 0, user_timeout_ms });
+    }
+    Ok(Keepalive {
+        idle_s: socket.tcp_keepalive_time()?.as_secs() as u32,
+        interval_s: socket.tcp_keepalive_interval()?.as_secs() as u32,
+        probe_count: socket.tcp_keepalive_retries()?,
+        user_timeout_ms,
+    })
 }
 
 /// Gives `socket` the options of a program's socket. An `idle_s` of 0 turns the probes off.

@@ -91,11 +91,5 @@ impl Worker {
 
 fn encode_flows(port: u16, export: &FlowExport) -> Result<Entry> {
     let record = Record::UdpFlows(port, postcard::to_vec(export)?.into());
-    Ok(Entry {
-        record,
-        tunnel: None,
-        socket_count: 0,
-        connection_count: export.count_open_flows(),
-        listeners: Vec::new(),
-    })
+    Ok(Entry { connection_count: export.count_open_flows(), ..Entry::new(record, 0) })
 }

@@ -3,7 +3,7 @@
 //! The encoding is positional, and a runbook evacuates to a machine with another release. So a type
 //! never changes, and a new variant goes only to a target whose [`Welcome`] has listed it.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -36,6 +36,8 @@ pub(super) struct Welcome {
     pub(super) boot_id: u64,
     /// Names the variants of [`Record`] and [`SocketRecord`] that it reads beyond the first ones.
     pub(super) extensions: Vec<String>,
+    /// Where sidecars dial it.
+    pub(super) outbound_address: SocketAddr,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub(super) enum Request {
     CountReassignments,
     /// The evacuation has ended.
     Close,
+    /// The source has no leg left, and forwards. It has no answer, and `AddAddresses` implies it.
+    ReleaseOutboundIps,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,12 +83,15 @@ pub(super) enum Record {
     UdpFlows(u16, ByteBuf),
     /// A `QuicTunnelState` in the named format, without links.
     QuicTunnel(String, ByteBuf),
+    /// An `EvacuatedSession`.
+    OutboundSession(ByteBuf),
 }
 
 impl Record {
     pub(super) fn get_state(&self) -> &[u8] {
         let (Self::Tunnel(_, state)
         | Self::Connection(state)
+        | Self::OutboundSession(state)
         | Self::UdpFlows(_, state)
         | Self::QuicTunnel(_, state)) = self;
         state

@@ -8,6 +8,7 @@ mod flows;
 mod helper;
 mod messages;
 mod options;
+mod outbound;
 mod source;
 mod tap;
 mod target;

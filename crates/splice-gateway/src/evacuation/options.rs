@@ -16,6 +16,12 @@ pub struct EvacuationOptions {
     pub interface: String,
     /// Covers the public addresses that can move. Those that the machine has are the gateway's.
     pub public_networks: Vec<IpNet>,
+    /// Covers the source addresses of outbound connections that can move. New ones leave from the
+    /// first of their family that the machine has.
+    #[serde(default)]
+    pub outbound_networks: Vec<IpNet>,
+    /// The Ethernet interface of the packets of `outbound_networks`. Default: `interface`.
+    pub outbound_interface: Option<String>,
     /// The network helper runs this command with two more arguments: `add IP` on the target, which
     /// must assign the address and route it there, and then `remove IP` on the source.
     pub address_hook: Vec<String>,
@@ -26,7 +32,17 @@ pub struct EvacuationOptions {
 
 impl EvacuationOptions {
     pub(super) fn check_lists(&self) -> Result<()> {
-        ensure!(!self.public_networks.is_empty(), "evacuation.public_networks is empty");
+        ensure!(
+            !(self.public_networks.is_empty() && self.outbound_networks.is_empty()),
+            "evacuation.public_networks is empty"
+        );
+        let is_public = |network: &IpNet| {
+            self.public_networks.iter().any(|it| it.contains(network) || network.contains(it))
+        };
+        ensure!(
+            self.get_second_interface().is_none() || !self.outbound_networks.iter().any(is_public),
+            "evacuation.outbound_networks overlaps public_networks, whose interface is another"
+        );
         ensure!(!self.address_hook.is_empty(), "evacuation.address_hook is empty");
         Ok(())
     }
@@ -41,11 +57,33 @@ impl EvacuationOptions {
             config.advertised_ips.is_empty(),
             "[evacuation] cannot be combined with advertised_ips, which would not follow an address"
         );
+        ensure!(
+            self.outbound_networks.is_empty() || config.outbound.source_ips.is_empty(),
+            "evacuation.outbound_networks replaces outbound.source_ips, so set only one of them"
+        );
         Ok(())
     }
 
     pub(crate) fn is_movable(&self, ip: &IpAddr) -> bool {
+        self.is_public(ip) || self.is_outbound(ip)
+    }
+
+    pub(super) fn select_outbound_ips(&self, ips: &[IpAddr]) -> Vec<IpAddr> {
+        ips.iter().copied().filter(|ip| self.is_outbound(ip)).collect()
+    }
+
+    /// Returns the interface of the outbound addresses, unless it is that of the public ones.
+    pub(super) fn get_second_interface(&self) -> Option<&str> {
+        let interface = self.outbound_interface.as_deref();
+        interface.filter(|it| *it != self.interface && !self.outbound_networks.is_empty())
+    }
+
+    fn is_public(&self, ip: &IpAddr) -> bool {
         self.public_networks.iter().any(|network| network.contains(ip))
+    }
+
+    fn is_outbound(&self, ip: &IpAddr) -> bool {
+        self.outbound_networks.iter().any(|network| network.contains(ip))
     }
 
     /// Returns the movable addresses that the machine has now.
@@ -58,6 +96,7 @@ impl EvacuationOptions {
     /// Returns `configured_ips`, with the machine's movable addresses in place of the configured ones.
     pub(crate) fn list_public_ips(&self, configured_ips: &[IpAddr]) -> Vec<IpAddr> {
         let Ok(own_ips) = self.list_own_ips() else { return configured_ips.into() };
+        let own_ips = own_ips.into_iter().filter(|ip| self.is_public(ip));
         configured_ips.iter().copied().filter(|ip| !self.is_movable(ip)).chain(own_ips).collect()
     }
 }

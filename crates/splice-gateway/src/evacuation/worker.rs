@@ -20,6 +20,7 @@ use super::messages::Record;
 use crate::{
     data_path::DataPath,
     descriptors::{ExportedDescriptors, ImportedDescriptors},
+    outbound::FrozenSession,
     quic,
     tcp::{self, Connection, ConnectionState},
     upgrade::{
@@ -49,6 +50,7 @@ pub(super) struct Entry {
     pub(super) connection_count: usize,
     /// For QUIC clients. A listener whose URL is gone closes with its last user.
     pub(super) listeners: Vec<Arc<quic::Listener>>,
+    pub(super) session: Option<FrozenSession>,
 }
 
 /// What the workers have.
@@ -75,6 +77,7 @@ pub(super) async fn run_survey(data_path: &DataPath) -> Survey {
         })
         .await;
     }
+    survey.core.unconfirmed_services.extend(data_path.outbound.list_detached_services());
     for (address, count) in survey.flow_counts.iter().filter(|(_, count)| **count > 0) {
         *survey.client_counts.entry(address.ip()).or_default() += count;
     }
@@ -98,7 +101,7 @@ impl Batch {
     pub(super) async fn give_to_workers(self, data_path: &DataPath) {
         let sockets = Arc::into_inner(self.sockets).expect("each call of the helper has ended");
         let (mut sockets, mut imports) = (sockets.into_iter(), Vec::new());
-        for Entry { record, tunnel, socket_count, listeners, .. } in self.entries {
+        for Entry { record, tunnel, socket_count, listeners, session, .. } in self.entries {
             let mut descriptors =
                 ImportedDescriptors(sockets.by_ref().take(socket_count).map(Some).collect());
             match (record, tunnel) {
@@ -144,6 +147,10 @@ impl Batch {
                 (Record::Tunnel(..) | Record::QuicTunnel(..), None) => {
                     unreachable!("each tunnel's entry has its service")
                 }
+                (Record::OutboundSession(_), _) => {
+                    let session = session.expect("each session's entry has it");
+                    log_import_error(data_path.outbound.resume_session(session, descriptors));
+                }
                 (Record::Connection(state), _) => log_import_error(
                     (postcard::from_bytes_exact(&state).map_err(Into::into))
                         .and_then(|state| data_path.tcp.import_connection(state, &mut descriptors)),
@@ -166,14 +173,7 @@ impl Batch {
     ) -> Result<()> {
         let sockets = descriptors.0.iter().map(|descriptor| descriptor.try_clone_to_owned());
         let sockets = sockets.collect::<Result<Vec<_>, _>>().context("cannot copy a descriptor")?;
-        let socket_count = sockets.len();
-        self.entries.push(Entry {
-            record,
-            tunnel,
-            socket_count,
-            connection_count: socket_count,
-            listeners: Vec::new(),
-        });
+        self.entries.push(Entry { tunnel, ..Entry::new(record, sockets.len()) });
         Arc::get_mut(&mut self.sockets).expect("the batch is not shared yet").extend(sockets);
         Ok(())
     }
@@ -186,6 +186,12 @@ impl Batch {
 }
 
 impl Entry {
+    /// Returns an entry with one connection for each socket.
+    pub(super) fn new(record: Record, socket_count: usize) -> Self {
+        let (tunnel, listeners, session) = Default::default();
+        Self { record, tunnel, socket_count, connection_count: socket_count, listeners, session }
+    }
+
     /// Checks a record from another machine, so that no error is left for after the commit.
     pub(super) fn from_record(
         record: Record,
@@ -200,7 +206,7 @@ impl Entry {
                 reservation,
             ))
         };
-        let (mut connection_count, mut listeners) = (socket_count, Vec::new());
+        let (mut connection_count, mut listeners, mut session) = (socket_count, Vec::new(), None);
         let tunnel = match &record {
             Record::Tunnel(_, state) => {
                 let state: TunnelState =
@@ -221,13 +227,17 @@ impl Entry {
                 connection_count = export.count_open_flows();
                 export.tunnel.map(|(backend, _)| reserve_tunnel(backend)).transpose()?
             }
+            Record::OutboundSession(state) => {
+                session = Some(data_path.outbound.stage_session(state, socket_count)?);
+                None
+            }
             Record::Connection(state) => {
                 postcard::from_bytes_exact::<ConnectionState>(state)
                     .context("a connection is malformed")?;
                 None
             }
         };
-        Ok(Self { record, tunnel, socket_count, connection_count, listeners })
+        Ok(Self { record, tunnel, socket_count, connection_count, listeners, session })
     }
 }
 
@@ -257,6 +267,7 @@ impl Worker {
                         record: Record::QuicTunnel(quic::TRANSFER_FORMAT.into(), state.into()),
                         tunnel: Some(tunnel),
                         socket_count: 0,
+                        session: None,
                         connection_count: keys.clients.len(),
                         listeners: keys
                             .clients

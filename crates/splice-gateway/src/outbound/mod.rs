@@ -2,7 +2,9 @@
 //!
 //! The logic is `splice_proto::outbound`. See `docs/contributing/outbound-protocol.md`.
 
+mod evacuation;
 mod options;
+mod source_ips;
 mod transfer;
 
 use std::{
@@ -13,8 +15,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use evacuation::FrozenSession;
 use mio::event::Event;
 pub use options::OutboundOptions;
+use source_ips::MovableSource;
 use splice_api::{GatewayService, GatewayView, OutboundAccess, OutboundListener};
 use splice_gateway_core::Admission;
 use splice_identity::Credentials;
@@ -25,7 +29,7 @@ use splice_proto::{
     settings::Settings,
 };
 
-use crate::recorder::Recorder;
+use crate::{Config, recorder::Recorder};
 
 /// The control thread's handle. Each call has taken effect when it returns.
 pub(crate) struct Outbound {
@@ -39,6 +43,7 @@ struct LegDriver {
     server: SessionServer,
     sockets: Sockets,
     acceptor: Option<Acceptor>,
+    movable_source: MovableSource,
     /// No socket is used before [`Outbound::resume`], and while a successor may take over.
     is_paused: bool,
     settings: Arc<Settings>,
@@ -47,11 +52,13 @@ struct LegDriver {
 
 impl Outbound {
     pub(crate) fn spawn(
-        options: &OutboundOptions,
+        config: &Config,
         settings: Arc<Settings>,
         admission: Arc<Admission>,
         recorder: Arc<Recorder>,
     ) -> io::Result<Self> {
+        let options = &config.outbound;
+        let movable_source = MovableSource::new(config);
         for end in LegEnd::iter_all() {
             drop(recorder.metrics.outbound_closes.get_or_create(&[("reason", end.as_str())]));
         }
@@ -62,7 +69,15 @@ impl Outbound {
                 (!admission.is_full()).then(|| Box::new(admission.links.acquire_permit()) as _)
             });
             let server = SessionServer::new(settings.clone());
-            Ok(LegDriver { server, sockets, acceptor: None, is_paused: true, settings, recorder })
+            Ok(LegDriver {
+                server,
+                sockets,
+                acceptor: None,
+                movable_source,
+                is_paused: true,
+                settings,
+                recorder,
+            })
         };
         // Without the thread the legs would hang, and no fence would close them.
         let event_loop = EventLoop::spawn(create_driver, || splice_node::exit_process(1))?;
@@ -87,14 +102,17 @@ impl Outbound {
     }
 
     pub(crate) fn describe_listener(&self) -> Option<OutboundListener> {
+        self.refresh_source_ips();
+        let is_spare = self.event_loop.inspect(LegDriver::is_spare);
         Some(OutboundListener {
             address: *self.address.get()?,
             is_dedicated: self.is_dedicated,
-            is_spare: false,
+            is_spare,
         })
     }
 
     pub(crate) fn resume(&self) {
+        self.refresh_source_ips();
         self.event_loop.lock().is_paused = false;
     }
 

@@ -81,6 +81,28 @@ pub(crate) fn build_shared_program(
     code.finish_ingress(accept, steer, tap_index)
 }
 
+/// Like [`build_injection_program`], only for the frames to `networks`, which must not be empty.
+pub(crate) fn build_network_injection_program(
+    networks: &[IpNet],
+    interface_index: u32,
+) -> Vec<[u8; 8]> {
+    let mut code = Assembler::default();
+    let [mut accept, mut inject] = std::array::from_fn(|_| Label::default());
+    code.copy_register(CONTEXT, 1);
+    for family in iter_families(networks) {
+        let mut next_family = Label::default();
+        code.load_destination(family, &mut next_family, &mut accept);
+        code.check_networks(family, networks, &mut accept);
+        code.jump_always(&mut inject);
+        code.bind_label(next_family);
+    }
+    code.bind_label(accept);
+    code.exit_with(TCX_NEXT);
+    code.bind_label(inject);
+    code.copy_register(1, CONTEXT);
+    [code.instructions, build_injection_program(interface_index, INJECTION_MARK)].concat()
+}
+
 /// The verifier rejects unreachable code, so a family without a network gets none.
 fn iter_families(networks: &[IpNet]) -> impl Iterator<Item = &'static Family> {
     FAMILIES.iter().filter(|family| networks.iter().any(|network| family.has_network(network)))

@@ -74,6 +74,9 @@ pub struct UpArguments {
     /// Give each gateway a public address that `gateway evacuate` can move, and a network helper.
     #[arg(long)]
     evacuation: bool,
+    /// Gives each gateway an address for its outbound connections that moves too.
+    #[arg(long, requires = "evacuation")]
+    outbound_addresses: bool,
     #[command(flatten)]
     overrides: SettingArguments,
 }
@@ -104,6 +107,9 @@ fn start_lab(arguments: &UpArguments) -> Result<()> {
         namespace::create_topology(&directory, arguments.counts, arguments.pool_size)?;
     if arguments.evacuation {
         namespace::enable_evacuation(&directory, &mut topology)?;
+    }
+    if arguments.outbound_addresses {
+        namespace::enable_outbound_ips(&mut topology);
     }
     topology.apply_settings(&arguments.overrides.settings)?;
     let network = namespace::create_network(&directory, &topology, arguments.client_groups)?;

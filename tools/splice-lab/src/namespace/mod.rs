@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use filter::{InstalledFilter, PacketFilter, remove_all_filters};
-pub use movable_ips::enable_evacuation;
+pub use movable_ips::{enable_evacuation, enable_outbound_ips};
 pub use proxy_path::{ProxyPath, ReceiveCores};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::{Deserialize, Serialize};

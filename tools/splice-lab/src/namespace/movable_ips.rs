@@ -6,21 +6,26 @@ use std::{
 };
 
 use anyhow::Result;
-use splice_init::topology::Topology;
+use splice_init::topology::{NodeSpec, Topology};
 
-use super::{ROUTER, ROUTER_PUBLIC_IP, get_namespace_name};
+use super::{OPERATOR, ROUTER, ROUTER_PUBLIC_IP, get_namespace_name};
 
 const MOVABLE_NETWORK: [u8; 2] = [198, 20];
+/// The operator's machine, which stands for the databases, has one route for each of these.
+const OUTBOUND_NETWORK: [u8; 2] = [10, 20];
 
 /// Gives each gateway of a lab's `topology` a movable public address and an `[evacuation]` table.
 pub fn enable_evacuation(directory: &Path, topology: &mut Topology) -> Result<()> {
+    let operator = get_namespace_name(directory, OPERATOR)?;
     let router = get_namespace_name(directory, ROUTER)?;
     for node in &mut topology.nodes {
         let Some(IpAddr::V4(link_ip)) = node.public_ip else { continue };
         node.public_ip = Some(replace_network(link_ip, MOVABLE_NETWORK).into());
         let network = format!("{}/16", replace_network(Ipv4Addr::UNSPECIFIED, MOVABLE_NETWORK));
+        let private_ip = node.ip;
         let script = format!(
-            "if [ $1 = add ]; then ip address replace $2 dev lo && ip -n {router} route replace $2 via {link_ip}; \
+            "case $2 in 10.*) n={operator} via={private_ip};; *) n={router} via={link_ip};; esac; \
+             if [ $1 = add ]; then ip address replace $2 dev lo && ip -n $n route replace $2 via $via; \
              else ip address flush dev lo to $2; fi"
         );
         node.config.extend(toml::toml! {
@@ -31,6 +36,25 @@ pub fn enable_evacuation(directory: &Path, topology: &mut Topology) -> Result<()
         });
     }
     Ok(())
+}
+
+/// Gives each gateway that has an `[evacuation]` table a movable outbound address too.
+pub fn enable_outbound_ips(topology: &mut Topology) {
+    let tables = topology.nodes.iter_mut().filter_map(|node| node.config.get_mut("evacuation"));
+    for table in tables.filter_map(toml::Value::as_table_mut) {
+        let network = format!("{}/16", replace_network(Ipv4Addr::UNSPECIFIED, OUTBOUND_NETWORK));
+        table.extend(toml::toml! {
+            outbound_interface = "private"
+            outbound_networks = [network]
+        });
+    }
+}
+
+/// Returns the outbound address with which `node` starts, if it has one.
+pub(super) fn get_outbound_ip(node: &NodeSpec) -> Option<IpAddr> {
+    node.config.get("evacuation")?.get("outbound_networks")?;
+    let IpAddr::V4(public_ip) = node.public_ip? else { return None };
+    Some(replace_network(public_ip, OUTBOUND_NETWORK).into())
 }
 
 /// Returns the address of the public interface of the gateway that starts with `public_ip`.

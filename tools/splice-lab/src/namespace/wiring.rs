@@ -7,8 +7,9 @@ use splice_init::topology::{NodeSpec, Topology};
 
 use super::{
     ANYCAST_PREFIX, OPERATOR, OPERATOR_INTERNET_IP, OPERATOR_PRIVATE_IP, ROUTER,
-    ROUTER_INTERNET_IP, ROUTER_PUBLIC_IP, SWITCH, movable_ips::get_link_ip, run_in_namespace,
-    run_ip_batch,
+    ROUTER_INTERNET_IP, ROUTER_PUBLIC_IP, SWITCH,
+    movable_ips::{get_link_ip, get_outbound_ip},
+    run_in_namespace, run_ip_batch,
 };
 use crate::loopback::add_offset;
 
@@ -23,8 +24,8 @@ pub(super) struct Member {
     /// What selects this member and its like in a packet filter.
     role: String,
     interfaces: Vec<(&'static str, IpAddr)>,
-    /// An address on the loopback interface, to which the router has a route.
-    movable_ip: Option<IpAddr>,
+    /// Addresses on the loopback interface, to which the router or the operator has a route.
+    movable_ips: Vec<IpAddr>,
     /// Arguments of `ip route add`.
     routes: Vec<String>,
 }
@@ -40,11 +41,13 @@ pub(super) fn list_members(topology: &Topology, client_names: &[String]) -> Vec<
         name: ROUTER.to_owned(),
         role: ROUTER.to_owned(),
         interfaces: vec![(INTERNET, ROUTER_INTERNET_IP.into()), (PUBLIC, ROUTER_PUBLIC_IP.into())],
-        movable_ip: None,
+        movable_ips: Vec::new(),
         routes,
     };
     let mut operator = describe_client(OPERATOR, OPERATOR, OPERATOR_INTERNET_IP.into());
     operator.interfaces.push((PRIVATE, OPERATOR_PRIVATE_IP.into()));
+    let route_outbound_ip = |node| Some(format!("{} via {}", get_outbound_ip(node)?, node.ip));
+    operator.routes.extend(topology.nodes.iter().filter_map(route_outbound_ip));
     let clients = client_names.iter().enumerate().map(|(index, name)| {
         describe_client(name, "clients", add_offset(OPERATOR_INTERNET_IP, index + 1).into())
     });
@@ -64,11 +67,12 @@ pub(super) fn connect_members(prefix: &str, members: &[Member]) -> Result<()> {
 }
 
 fn describe_node(node: &NodeSpec) -> Member {
+    let movable_public_ip = node.public_ip.filter(|&ip| get_link_ip(ip) != ip);
     let mut member = Member {
         name: node.name.clone(),
         role: node.role.to_string(),
         interfaces: vec![(PRIVATE, node.ip)],
-        movable_ip: node.public_ip.filter(|&ip| get_link_ip(ip) != ip),
+        movable_ips: movable_public_ip.into_iter().chain(get_outbound_ip(node)).collect(),
         routes: Vec::new(),
     };
     if let Some(public_ip) = node.public_ip {
@@ -84,7 +88,7 @@ fn describe_client(name: &str, role: &str, ip: IpAddr) -> Member {
         name: name.to_owned(),
         role: role.to_owned(),
         interfaces: vec![(INTERNET, ip)],
-        movable_ip: None,
+        movable_ips: Vec::new(),
         routes: vec![format!("default via {ROUTER_INTERNET_IP}")],
     }
 }
@@ -117,7 +121,7 @@ fn list_member_commands(member: &Member) -> Vec<String> {
             format!("link set dev {interface} up"),
         ]);
     }
-    commands.extend(member.movable_ip.map(|ip| format!("address add {ip} dev lo")));
+    commands.extend(member.movable_ips.iter().map(|ip| format!("address add {ip} dev lo")));
     commands.extend(member.routes.iter().map(|route| format!("route add {route}")));
     commands
 }

@@ -43,7 +43,7 @@ struct Session {
     side: Side,
     ips: Vec<IpAddr>,
     steering: Steering,
-    _pending_addresses: Option<PendingAddresses>,
+    _pending_addresses: Vec<PendingAddresses>,
 }
 
 /// Serves the calls of the gateway of `config` in the order of their arrival, until it is killed.
@@ -124,7 +124,7 @@ impl Helper<'_> {
     fn check_capabilities(&self) -> Result<()> {
         match self.session {
             Some(_) => Ok(()),
-            None => Steering::attach_interface(&self.options.interface, &[]).map(drop),
+            None => self.attach_steering(&[]).map(drop),
         }
     }
 
@@ -132,17 +132,32 @@ impl Helper<'_> {
         let session = match self.session.take().filter(|it| it.side == side && it.ips == ips) {
             Some(session) => session,
             None => {
-                let (interface, is_source) = (&self.options.interface, side == Side::Source);
-                let steering =
-                    Steering::attach_interface(interface, if is_source { &ips } else { &[] })?;
-                let pending = (!is_source).then(|| PendingAddresses::add_routes(interface, &ips));
-                Session { side, steering, _pending_addresses: pending.transpose()?, ips }
+                let (steering, pending) = match side {
+                    Side::Source => (self.attach_steering(&ips)?, Vec::new()),
+                    Side::Target => (self.attach_steering(&[])?, self.add_routes(&ips)?),
+                };
+                Session { side, steering, _pending_addresses: pending, ips }
             }
         };
         let Steering { tap, keys, links } = &self.session.insert(session).steering;
         let descriptors =
             [tap.as_fd(), keys.as_fd()].into_iter().chain(links.iter().map(AsFd::as_fd));
         Ok(descriptors.map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?)
+    }
+
+    fn attach_steering(&self, steered_ips: &[IpAddr]) -> Result<Steering> {
+        let mut steering = Steering::attach_interface(&self.options.interface, steered_ips)?;
+        if let Some(interface) = self.options.get_second_interface() {
+            steering.attach_second_interface(interface, &self.options.outbound_networks)?;
+        }
+        Ok(steering)
+    }
+
+    /// The kernel would answer ARP for any local address on either interface.
+    fn add_routes(&self, ips: &[IpAddr]) -> Result<Vec<PendingAddresses>> {
+        let interfaces =
+            self.options.get_second_interface().into_iter().chain([&*self.options.interface]);
+        interfaces.map(|interface| PendingAddresses::add_routes(interface, ips)).collect()
     }
 
     async fn run_hook(&self, action: HookAction, ip: IpAddr) -> Result<()> {

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::{Plan, link};
 use crate::{
     evacuation::{
-        Resources,
+        Resources, outbound,
         worker::{Survey, run_survey},
     },
     quic::TRANSFER_FORMAT,
@@ -47,7 +47,10 @@ pub(super) async fn complete_plan(plan: &mut Plan, resources: &Resources) -> Vec
             plan.target
         ));
     }
-    let target = greeting.map(|welcome| plan.target_boot_id = welcome.boot_id);
+    let target = greeting.map(|welcome| {
+        (plan.target_boot_id, plan.target_outbound_address) =
+            (welcome.boot_id, welcome.outbound_address);
+    });
     let errors = [own_ips, helper.check_helper().await, target].into_iter().filter_map(Result::err);
     blockers.extend(errors.map(|error| format!("{error:#}")));
     blockers
@@ -63,9 +66,7 @@ pub(super) fn list_unmovable_connections(
         format!("{count} connections use {ip}, which is not an address of this machine in evacuation.public_networks")
     });
     let mut blockers = Vec::from_iter(by_address);
-    if let count @ 1.. = data_path.outbound.count_all_legs() {
-        blockers.push(format!("{count} outbound connections of services cannot move yet"));
-    }
+    blockers.extend(outbound::list_blockers(resources, ips));
     if data_path.activity.has_predecessors.load(Relaxed) {
         blockers.push("a process that an upgrade has replaced still serves connections".into());
     }

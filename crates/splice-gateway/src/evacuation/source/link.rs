@@ -280,7 +280,8 @@ async fn dial_target(
         public_ips: plan.public_ips.clone(),
         has_public_ips: plan.public_ips.iter().all(|ip| own_ips.contains(ip)),
         map_version: data_path.applied_versions.get_lowest(),
-        connection_count: (data_path.admission.count_clients())
+        connection_count: (data_path.admission.count_clients()
+            + data_path.outbound.count_all_legs() as usize)
             .saturating_sub(data_path.admission.count_quic_clients()),
         buffer_bytes: budget.used(),
     };

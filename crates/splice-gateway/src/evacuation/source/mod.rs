@@ -42,7 +42,9 @@ struct Plan {
     target: String,
     target_address: SocketAddr,
     target_boot_id: u64,
+    target_outbound_address: SocketAddr,
     source_boot_id: u64,
+    /// The outbound addresses are among them.
     public_ips: Vec<IpAddr>,
 }
 
@@ -85,6 +87,7 @@ impl Evacuations {
                 target,
                 target_address,
                 target_boot_id: 0,
+                target_outbound_address: target_address,
                 source_boot_id,
                 public_ips: Vec::new(),
             };

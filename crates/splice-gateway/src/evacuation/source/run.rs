@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use splice_gateway_core::evacuation::Source;
+use splice_proto::outbound::GatewayContact;
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -28,6 +29,7 @@ use crate::evacuation::{
     RETRY_INTERVAL, Resources,
     helper::{HookAction, Side},
     messages::{Request, TargetMessage},
+    outbound::SourceGuard,
     worker::{Batch, run_survey},
 };
 
@@ -57,6 +59,9 @@ pub(super) async fn run_evacuation(
     is_resumed: bool,
 ) -> Result<()> {
     let resources = &*evacuations.resources;
+    let (name, address) = (plan.target.clone(), plan.target_outbound_address);
+    let mut outbound =
+        SourceGuard::new(resources, GatewayContact { name, address, is_available: true });
     let steering = loop {
         match resources.helper.open_steering(Side::Source, &plan.public_ips).await {
             // After a reboot the helper may start later than the gateway.
@@ -100,10 +105,12 @@ pub(super) async fn run_evacuation(
         }
         Err(error)
     };
-    tokio::select! {
+    let result = tokio::select! {
         result = move_everything => result,
         result = detect_loss => result,
-    }
+    };
+    outbound.has_succeeded = result.is_ok();
+    result
 }
 
 impl Run<'_> {
@@ -176,6 +183,14 @@ impl Run<'_> {
     /// Returns an empty batch if nothing of the worker at `index` can move now.
     async fn take_batch(&self, index: usize, ips: &Arc<[IpAddr]>) -> Batch {
         let data_path = &self.resources.data_path;
+        if data_path.outbound.count_sessions() > 0 {
+            let batch = Batch::take_sessions(self.resources, ips, BATCH_CLIENT_COUNT);
+            if !batch.entries.is_empty() {
+                return batch;
+            }
+        } else if self.link.router.borrow().is_forwarding {
+            self.link.send_request(Request::ReleaseOutboundIps);
+        }
         match take_flow_batch(data_path, index, ips.clone(), BATCH_CLIENT_COUNT, &self.link).await {
             Some(batch) => batch,
             None => {
@@ -193,8 +208,8 @@ impl Run<'_> {
         let survey = run_survey(data_path).await;
         let mut blockers = list_unmovable_connections(&survey, &ips, self.resources);
         blockers.extend(describe_unconfirmed_services(&survey));
-        let (client_count, tunnel_count) =
-            (data_path.admission.count_clients(), survey.core.tunnel_count);
+        let client_count = data_path.admission.count_clients();
+        let tunnel_count = survey.core.tunnel_count + data_path.outbound.count_sessions();
         if tunnel_count == 0 && blockers.is_empty() {
             // Handshakes alone would never lead to a commit under a steady arrival of new ones.
             self.link.router.borrow_mut().is_forwarding = true;

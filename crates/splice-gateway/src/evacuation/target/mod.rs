@@ -56,7 +56,13 @@ pub(super) async fn serve_source(
 ) -> Result<()> {
     let PeerConnection { identity, mut sender, mut receiver, .. } = peer;
     let boot_id = resources.data_path.settings.boot_id;
-    let welcome = Welcome { boot_id, extensions: vec![crate::quic::TRANSFER_FORMAT.into()] };
+    let listener = resources.data_path.outbound.describe_listener();
+    let outbound_address = listener.context("it has no outbound listener")?.address;
+    let welcome = Welcome {
+        outbound_address,
+        boot_id,
+        extensions: vec![crate::quic::TRANSFER_FORMAT.into()],
+    };
     if hello.target_boot_id.is_some_and(|expected| expected != boot_id) {
         return sender.send_message(&Greeting::Ok(welcome)).await;
     }
@@ -173,7 +179,10 @@ async fn check_evacuation(
     ensure!(is_registered, "{source} is not a registered gateway of its group");
     ensure!(data_path.admission.is_accepting(), "it is draining or shutting down");
     for ip in &hello.public_ips {
-        ensure!(options.is_movable(ip), "{ip} is outside its evacuation.public_networks");
+        ensure!(
+            options.is_movable(ip),
+            "{ip} is outside its evacuation.public_networks and outbound_networks"
+        );
     }
     let (available_count, count) =
         (data_path.admission.count_available_descriptors(), hello.connection_count);

@@ -20,6 +20,7 @@ use crate::evacuation::{
     activity::ActivityGuard,
     helper::{HookAction, Side},
     messages::{Hello, Record, Request, TargetMessage},
+    outbound::TargetGuard,
     worker::{Batch, Entry, run_survey},
 };
 
@@ -31,6 +32,7 @@ pub(super) struct Session {
     target: Target<StagedBatch>,
     hook_state: Rc<Cell<HookState>>,
     connection_count: usize,
+    outbound: TargetGuard,
     _guard: ActivityGuard,
 }
 
@@ -64,6 +66,7 @@ impl Session {
         Ok(Self {
             source,
             evacuation_id,
+            outbound: TargetGuard::new(resources, &ips),
             ips,
             steering,
             target,
@@ -125,6 +128,7 @@ impl Session {
             },
             Request::AddAddresses => match self.hook_state.get() {
                 HookState::Idle => {
+                    self.outbound.adopt_ips();
                     self.spawn_hook(outbox.clone(), resources);
                     return None;
                 }
@@ -136,6 +140,10 @@ impl Session {
                 TargetMessage::PendingReassignments(survey.core.pending_reassignment_count)
             }
             Request::Close => return None,
+            Request::ReleaseOutboundIps => {
+                self.outbound.adopt_ips();
+                return None;
+            }
         })
     }
 
@@ -202,7 +210,9 @@ impl Session {
         let StagedBatch { batch, flows, socket_records } = staged;
         let window_probes = socket_records.iter().map(SocketRecord::has_unsent_output).collect();
         helper.resume_sockets(&self.steering, (&batch.sockets, &flows), window_probes).await;
-        for (socket, record) in batch.sockets.iter().zip(&socket_records) {
+        let sockets =
+            batch.sockets.iter().zip(&socket_records).zip(batch.list_fenced_sockets(data_path));
+        for ((socket, record), _) in sockets.filter(|(_, is_fenced)| !is_fenced) {
             if let Err(error) = finish_import(&SockRef::from(socket), record) {
                 tracing::error!(%error, flow = ?record.get_flow(), "cannot restore a connection's output");
             }

@@ -12,7 +12,7 @@ use std::{
 use anyhow::Result;
 use procfs::process::{FDTarget, Process};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-use socket2::Socket;
+use splice_outbound::read_keepalive;
 use splice_proto::outbound::{Flow, Keepalive, SocketKey};
 
 use crate::network::{Network, socket_table::SocketTable};
@@ -20,8 +20,6 @@ use crate::network::{Network, socket_table::SocketTable};
 /// A connection's options are first read after one to two of these.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const REREAD_INTERVAL: Duration = Duration::from_secs(30);
-const DISABLED: Keepalive =
-    Keepalive { idle_s: 0, interval_s: 0, probe_count: 0, user_timeout_ms: 0 };
 
 struct Connection {
     flow: Flow,
@@ -74,7 +72,7 @@ fn send_changed_options(
                 connection.next_read_time = Instant::now();
             } else if let Ok(copy) = pidfd_getfd(&pidfd, descriptor.fd, PidfdGetfdFlags::empty())
                 && rustix::fs::fstat(&copy)?.st_ino == inode
-                && let options = read_options(&copy.into())?
+                && let options = read_keepalive(&copy)?
                 && connection.sent_options.replace(options) != Some(options)
             {
                 driver.client.set_keepalive(key, options);
@@ -82,19 +80,6 @@ fn send_changed_options(
         }
     }
     Ok(())
-}
-
-fn read_options(socket: &Socket) -> Result<Keepalive> {
-    let user_timeout_ms = socket.tcp_user_timeout()?.unwrap_or_default().as_millis().try_into()?;
-    if !socket.keepalive()? {
-        return Ok(Keepalive { user_timeout_ms, ..DISABLED });
-    }
-    Ok(Keepalive {
-        idle_s: socket.tcp_keepalive_time()?.as_secs().try_into()?,
-        interval_s: socket.tcp_keepalive_interval()?.as_secs().try_into()?,
-        probe_count: socket.tcp_keepalive_retries()?,
-        user_timeout_ms,
-    })
 }
 
 fn list_descendants(process: &Process) -> Vec<Process> {
