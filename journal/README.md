@@ -151,6 +151,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Keeping instances apart on a host](instance-confinement.md)
 - [Identity in certificates, and the cost of a handshake](certificates.md)
 - [Revoking keys](key-revocation.md)
+- [Node tokens](node-tokens.md)
 - [Viewers, matchmakers and templates](roles.md)
 
 ## The SDK, the sidecar and the libraries
@@ -188,6 +189,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Attempts at the losses and refusals of Go and ASGI that remain](go-and-asgi-open-losses.md)
 - [Full-size runs on one machine](one-machine-runs.md)
 - [Production traffic and failures on many machines](fleet-runs.md)
+- [The loss of a zone on many machines](zone-loss-fleet.md)
 - [What broke at full size](full-size.md)
 - [The benchmark harness](benchmark-harness.md)
 - [The load generator](load-generator.md)

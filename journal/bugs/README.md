@@ -468,3 +468,5 @@
 - [Chromium reported some clean WebTransport closes as errors](webtransport-clean-close-failed.md)
 - [A timer that a forced move withheld fired after its cancellation, in Python and TypeScript](withheld-timer-fires-after-cancellation.md)
 - [The `ws` adapter lost the last text reply before a client's Close frame](ws-reply-before-close-is-lost.md)
+- [A queued move took the slot for which an evacuation had released a replica](move-takes-evacuated-replicas-slot.md)
+- [After the loss of a zone, redirecting sources held the memory that replicas waited for](redirects-hold-memory.md)
