@@ -52,6 +52,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Moves after a gateway's loss](gateway-loss.md)
 - [Upgrading a gateway with its connections](gateway-upgrade.md)
 - [Evacuating a gateway to another machine](gateway-evacuation.md)
+- [Evacuating UDP flows and outbound connections](evacuation-of-flows-and-legs.md)
 - [Closing a drained gateway's clients](paced-drain.md)
 - [Choosing a service's gateways](gateway-affinity.md)
 - [Authoritative DNS](dns.md)

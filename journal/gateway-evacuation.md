@@ -94,8 +94,7 @@ quinn retransmitted `NEW_CONNECTION_ID` with the current `retire_prior_to`, whic
 - A QUIC tunnel becomes a new `Record` without sockets. The worker's forgetting is its fence, once its send queue is empty. The upgrade gets the same record, and its long-lived predecessors go.
 - The ingress program passes all UDP to the TAP device. `Router` must then sort it by connection ID: buffered, local or target. Injecting the local packets costs a copy, so the map should
   get keys for them, or QUIC should move first. The target needs a table of the source's connection IDs, until clients have taken new ones.
-- A UDP flow is the same, keyed by its addresses. It must be imported on the worker of its port.
-- An outbound leg is a TCP socket, which the helper moves unchanged. Its local address must be in `public_networks`, and its session needs a record and a redirect to the target.
+- UDP flows and outbound connections have [an entry of their own](evacuation-of-flows-and-legs.md).
 
 ### One shared address behind ECMP
 
