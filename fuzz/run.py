@@ -16,7 +16,7 @@ ROOT = FUZZ_DIRECTORY.parent
 GOLDEN_DIRECTORY = ROOT / "tools/splice-golden/0.2.0"
 UPGRADE_SAMPLES = ROOT / "tools/splice-golden/gateway-upgrade-1/samples.txt"
 # The offsets of quinn's states in quic_tunnel.bin.
-QUINN_STATE_RANGES = [(585, 4382), (4744, 6189)]
+QUINN_STATE_RANGES = [(353, 4118), (4459, 5890)]
 
 UPGRADE_REQUEST = (
     b"GET /a HTTP/1.1\r\nHost: a.test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"

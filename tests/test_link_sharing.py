@@ -134,10 +134,11 @@ def test_stopped_holder_does_not_prevent_an_upgrade(cluster: Cluster, upgrader: 
 def test_gateway_rolls_back_to_the_previous_release(cluster: Cluster, upgrader: Upgrader) -> None:
     def run_steps() -> None:
         shared_links = wait_for_links(cluster, 1)
-        for binary in [PREVIOUS_BINARY, SPLICE_BINARY]:
+        # The first process keeps its QUIC clients until the newest one can import them.
+        for binary, link_count in [(PREVIOUS_BINARY, 2), (SPLICE_BINARY, 1)]:
             upgrader.gateway.command[0] = binary
             upgrader.upgrade_gateway()
-            assert shared_links < wait_for_links(cluster, 2)
+            assert shared_links <= wait_for_links(cluster, link_count)
         cluster.run_command("move", "ledger")
 
     run_with_clients(cluster, create_ledgers(cluster), wrap_in_thread(run_steps))

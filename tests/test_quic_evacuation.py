@@ -13,6 +13,7 @@ from gateway_evacuation import repeat_in_thread, run_evacuation_lab
 from quic_client import LedgerStream, QuicClient
 from quic_load import QUIC_SCHEMES, run_quic_load, start_handshake
 from test_gateway_evacuation import expect_refusal
+from test_gateway_evacuation_faults import BATCH, Phase, intercept_helper
 
 LONG_TIMEOUTS = [f"--set=gateway.timeouts.{it}_ms=120000" for it in ["handshake", "keepalive"]]
 
@@ -83,13 +84,17 @@ def test_silent_clients_and_unfinished_handshakes_move(tmp_path: Path) -> None:
             stream.exchange_requests(2, 60_000)
 
 
-def test_refused_batch_continues_at_the_source(tmp_path: Path) -> None:
-    with run_evacuation_lab(
-        tmp_path, "--hosts=1", "--set=gateway-2.limits.max_quic_connections=1"
-    ) as machines:
-        ledgers, source = machines.create_ledgers(1, schemes=QUIC_SCHEMES), machines.lab.gateways[0]
+def test_refused_and_aborted_evacuations_leave_the_clients_at_the_source(tmp_path: Path) -> None:
+    options = ["--gateways=3", "--hosts=1", "--set=gateway-3.limits.max_quic_connections=1"]
+    with run_evacuation_lab(tmp_path, *options) as machines:
+        ledgers, (source, target, _) = (
+            machines.create_ledgers(1, schemes=QUIC_SCHEMES),
+            machines.lab.gateways,
+        )
         with run_quic_load(machines.lab, ledgers, source.public_ip, 2) as load:
-            for _ in range(2):
-                assert "limits.max_quic_connections = 1" in expect_refusal(machines)
-                load.wait_for_progress()
-            assert count_connections(source) == len(load.clients)
+            message = expect_refusal(machines, "--to=gateway-3", "--dry-run")
+            assert "limits.max_quic_connections leaves 1 for 4 connections" in message
+            # The source has exported and forgotten the first batch.
+            with intercept_helper(source, Phase(True, BATCH, 1), target.kill):
+                assert "has not taken a batch" in expect_refusal(machines, "--to=gateway-2")
+            load.wait_for_progress()

@@ -46,7 +46,6 @@ def test_lossy_clients_continue_through_failed_and_committed_upgrades(
                 replace_process(upgrader)
             cluster.run_command("move", "ledger")
             load.wait_for_progress()
-        assert upgrader.gateway.read_gateway_metric("connections") == len(load.clients)
 
 
 def test_silent_client_keeps_its_keys_and_first_ids_through_upgrades(
@@ -69,6 +68,19 @@ def test_silent_client_keeps_its_keys_and_first_ids_through_upgrades(
             stream.client.rebind_socket()
             stream.exchange_requests(2, 60_000)
             assert stream.client.quic._peer_cid.cid != first_id
+
+
+def test_silent_client_stays_behind_with_the_ids_of_an_exited_process(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    stream = LedgerStream(QuicClient(cluster, (upgrader.gateway.public_ip, ledger.ports["quic"])))
+    stream.exchange_requests()
+    replace_process(upgrader)
+    for _ in range(2):
+        upgrader.upgrade_without_quic()
+    # The packets that are already sent would give the client new IDs.
+    stream.client.rebind_socket()
+    stream.exchange_requests()
 
 
 def test_unfinished_handshakes_follow_to_the_successor(

@@ -35,7 +35,7 @@ const MAX_DELAYED_LEN: u64 = 4 << 10;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BackendClass {
     Tcp,
-    /// They stay in this process if its successor cannot import them.
+    /// They stay in this process at an upgrade's commit, and follow in batches.
     Quic,
     /// The flows of one public port, which an upgrade gives to the worker of that port.
     Udp(u16),

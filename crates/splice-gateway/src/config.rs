@@ -164,7 +164,7 @@ pub struct QuicOptions {
     /// its address during a gateway's pause. See `journal/pause-recovery.md`.
     pub withhold_credit: bool,
     /// Whether this process takes over the QUIC connections of the one that it replaces. Without
-    /// it the upgrade's stall is shorter, but that process runs until they have all ended. See
+    /// it they do not stall, but that process runs until they have all ended. See
     /// `journal/quic-transfer.md`.
     pub inherit_connections: bool,
     /// The public network interface on which established connections use AF_XDP.

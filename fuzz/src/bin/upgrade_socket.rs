@@ -27,8 +27,6 @@ mod links {
 }
 
 mod quic {
-    /// No message has one outside an encoded tunnel.
-    pub type ClientState = ();
     pub type ForwardingTarget = (u8, Vec<std::net::SocketAddr>);
 }
 

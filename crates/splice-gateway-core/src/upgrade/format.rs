@@ -26,9 +26,6 @@ pub enum Reply {
     Request,
     Prepared,
     Commit,
-    /// `Prepared`, from a successor that imports the QUIC connections. It answers only an offer that
-    /// names their format, which one of release 0.4.0 does not.
-    PreparedForQuic,
 }
 
 #[derive(Serialize, Deserialize)]

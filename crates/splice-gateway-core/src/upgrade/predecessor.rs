@@ -59,7 +59,7 @@ impl Predecessor {
         use {PredecessorAction::*, PredecessorInput as Input};
         let action;
         (self.step, action) = match (self.step, input) {
-            (Step::Offered, Input::Reply(Reply::Prepared | Reply::PreparedForQuic)) => {
+            (Step::Offered, Input::Reply(Reply::Prepared)) => {
                 self.deadline = now + self.timeout;
                 (Step::Exporting(self.worker_count), FreezeWorkers)
             }

@@ -25,6 +25,8 @@ pub struct ProcessSummary {
     pub events: Vec<EventDetail>,
     /// On request, it delivers its clients' input and then exits.
     pub can_finish_input: bool,
+    /// The format in which it passes its QUIC connections on, on request.
+    pub quic_format: String,
 }
 
 /// The earlier processes, by their index in QUIC connection IDs.

@@ -99,13 +99,31 @@ impl<L: Copy> WorkerCore<L> {
         max_client_count: usize,
         can_move: impl Fn(ClientKey) -> bool,
     ) -> BatchSelection {
+        self.select_tunnels(max_client_count, |this, key, keys| {
+            get_udp_port(this.backends[key].class).is_none()
+                && this.request_reassignable_version(key)
+                && keys.clients.iter().all(|&client| can_move(client))
+        })
+    }
+
+    /// Like [`Self::select_batch`], for the QUIC tunnels that a replaced process passes to the newest
+    /// one. Their owner does not change, so an instance of any release will attach them.
+    pub fn select_quic_batch(&mut self, max_client_count: usize) -> BatchSelection {
+        self.select_tunnels(max_client_count, |this, key, _| {
+            this.backends[key].class == BackendClass::Quic
+        })
+    }
+
+    fn select_tunnels(
+        &mut self,
+        max_client_count: usize,
+        can_move: impl Fn(&mut Self, ServiceKey, &BackendKeys) -> bool,
+    ) -> BatchSelection {
         let (mut selected, mut total_weight) = (Vec::new(), 0);
         for (key, keys) in self.list_evacuable_keys() {
             let weight = keys.clients.len() + TUNNEL_WEIGHT;
-            if get_udp_port(self.backends[key].class).is_none()
-                && self.request_reassignable_version(key)
+            if can_move(self, key, &keys)
                 && (selected.is_empty() || total_weight + weight <= max_client_count)
-                && keys.clients.iter().all(|&client| can_move(client))
             {
                 total_weight += weight;
                 selected.push(key);

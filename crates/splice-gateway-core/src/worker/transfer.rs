@@ -91,18 +91,19 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
-    /// Queues the pending actions, and has each backend leave the links that
-    /// [`Self::separate_links`] has not made exclusive yet.
+    /// Queues the pending actions, and has each backend of [`Self::export_backends`] leave the links
+    /// that [`Self::separate_links`] has not made exclusive yet.
     pub fn prepare_export(&mut self) {
         self.queue_pending_actions();
         let users = self.links.values().filter(|it| !it.is_exclusive()).flat_map(Link::iter_users);
+        let users = users.filter(|it| self.backends[it.service].class != BackendClass::Quic);
         Vec::from_iter(users).into_iter().for_each(|user| self.redial_user(user));
     }
 
-    /// Copies each backend. Call [`Self::prepare_export`] and run the actions first.
+    /// Copies each backend but those of QUIC clients. Call [`Self::prepare_export`] and run the actions first.
     /// Afterwards, either continue as before or call [`Self::release_backends`].
     pub fn export_backends(&self) -> impl Iterator<Item = (BackendState, BackendKeys)> {
-        let all_keys = self.list_transferable_keys().into_iter();
+        let all_keys = self.list_committed_keys().into_iter();
         all_keys.map(|(key, keys)| (self.export_backend(key, &keys), keys))
     }
 
@@ -120,14 +121,11 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
-    /// Forgets what [`Self::export_backends`] has copied, but for the QUIC backends if
-    /// `should_keep_quic`. The drivers drop the returned links and clients without using their sockets.
-    pub fn release_backends(&mut self, should_keep_quic: bool) -> BackendKeys {
+    /// Forgets what [`Self::export_backends`] has copied. The drivers drop the returned links and
+    /// clients without using their sockets.
+    pub fn release_backends(&mut self) -> BackendKeys {
         let mut released = BackendKeys::default();
-        for (key, keys) in self.list_transferable_keys() {
-            if should_keep_quic && self.backends[key].class == BackendClass::Quic {
-                continue;
-            }
+        for (key, keys) in self.list_committed_keys() {
             self.release_backend(key, &keys);
             released.links.extend(keys.links);
             released.clients.extend(keys.clients);
@@ -135,14 +133,11 @@ impl<L: Copy> WorkerCore<L> {
         released
     }
 
-    /// Forgets a client that has moved, and records no close.
-    pub fn release_client(&mut self, key: ClientKey) {
-        self.set_client_timer(key, None);
-        self.clients.remove(key);
-    }
-
     pub(super) fn release_backend(&mut self, key: ServiceKey, keys: &BackendKeys) {
-        keys.clients.iter().for_each(|&client| self.release_client(client));
+        for &client in &keys.clients {
+            self.set_client_timer(client, None);
+            self.clients.remove(client);
+        }
         keys.links.iter().for_each(|&link| _ = self.links.remove(link));
         self.take_backend(key);
     }
@@ -183,6 +178,13 @@ impl<L: Copy> WorkerCore<L> {
             .take(MAX_REDIAL_COUNT)
             .collect();
         keys.into_iter().for_each(|key| _ = self.mark_dirty(key));
+    }
+
+    /// Returns the backends that move at an upgrade's commit.
+    fn list_committed_keys(&self) -> SecondaryMap<ServiceKey, BackendKeys> {
+        let mut all_keys = self.list_transferable_keys();
+        all_keys.retain(|key, _| self.backends[key].class != BackendClass::Quic);
+        all_keys
     }
 
     /// A client whose tunnel is lost belongs to no backend. It ends in this process.

@@ -7,6 +7,7 @@ mod load_reports;
 mod predecessors;
 mod process_lock;
 mod process_resources;
+mod quic_export;
 mod relay;
 mod session;
 mod shutdown;
@@ -216,6 +217,7 @@ async fn serve_until_replaced(
             _ = apply_reports => continue,
             channel = upgrade_export::wait_for_request(&resources.upgrade_listener) => channel,
         };
+        predecessors.finish_quic_requests().await;
         // None of those futures is polled here, so what the successor is offered stays current.
         if let Some(successor) =
             upgrade_export::hand_over(channel, session, data_path, resources).await

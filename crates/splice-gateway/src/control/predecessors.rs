@@ -1,15 +1,15 @@
 //! The gateway's earlier processes that still serve connections.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use splice_gateway_core::upgrade::ProcessTable;
+use splice_gateway_core::upgrade::{ProcessSummary, ProcessTable};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const LAG_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// An upgrade waits this long for a stopped predecessor's QUIC tunnels.
+const QUIC_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The channels to those processes.
 pub(super) struct Predecessors {
@@ -35,12 +37,16 @@ pub(super) struct Predecessors {
     pub(super) settings: RefCell<SharedSettings>,
     /// Their connections may use a listener that no URL needs any more.
     pub(super) udp_listeners: RefCell<Vec<Arc<quic::Listener>>>,
+    /// No further QUIC tunnel is requested, because an upgrade is about to start.
+    is_upgrade_due: Cell<bool>,
 }
 
 pub(super) struct PredecessorChannel {
     pid: u32,
     quic: ForwardingTarget,
     pub(super) channel: Channel,
+    /// It has not answered a request for QUIC tunnels.
+    has_quic_request: Cell<bool>,
 }
 
 impl Predecessors {
@@ -53,13 +59,19 @@ impl Predecessors {
             table,
             settings: SharedSettings { control_addresses, should_finish_input: false }.into(),
             udp_listeners,
+            is_upgrade_due: Cell::new(false),
         }
     }
 
     pub(super) fn inherit_processes(&self, processes: Vec<(PredecessorState, Channel)>) {
         for (PredecessorState { pid, quic, status }, channel) in processes {
             self.table.borrow_mut().record_status(quic.process_index, status);
-            self.processes.borrow_mut().push(Rc::new(PredecessorChannel { pid, quic, channel }));
+            self.processes.borrow_mut().push(Rc::new(PredecessorChannel {
+                pid,
+                quic,
+                channel,
+                has_quic_request: Cell::new(false),
+            }));
         }
         self.publish_processes();
     }
@@ -104,6 +116,21 @@ impl Predecessors {
         join_all(self.list_processes().iter().map(|it| self.apply_reports_of(it))).await;
     }
 
+    /// Imports the QUIC tunnels that were requested. A successor of release 0.4.0 would lose them.
+    pub(super) async fn finish_quic_requests(&self) {
+        let wait_for_answers = async {
+            while self.list_processes().iter().any(|process| process.has_quic_request.get()) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        self.is_upgrade_due.set(true);
+        tokio::select! {
+            _ = timeout(QUIC_REQUEST_TIMEOUT, wait_for_answers) => {}
+            () = self.apply_reports() => {}
+        }
+        self.is_upgrade_due.set(false);
+    }
+
     /// Has every process reset its connections. Returns whether they have all exited.
     pub(super) async fn stop_processes(&self) -> bool {
         self.broadcast(&Directive::Stop);
@@ -118,7 +145,8 @@ impl Predecessors {
             match timeout(LAG_WARNING_INTERVAL, process.channel.wait_for_message()).await {
                 Ok(Err(error)) if Channel::is_closed_error(&error) => break,
                 Ok(result) => {
-                    if let Err(error) = result.and_then(|report| self.apply_report(index, report)) {
+                    if let Err(error) = result.and_then(|report| self.apply_report(process, report))
+                    {
                         tracing::warn!(pid, %error, "cannot apply a predecessor's report");
                         sleep(RETRY_INTERVAL).await;
                     }
@@ -135,15 +163,17 @@ impl Predecessors {
         }
         tracing::info!(pid, "a predecessor has exited");
         self.table.borrow_mut().remove_process(index);
+        self.data_path.quic.relocations.remove_process(index);
         self.processes.borrow_mut().retain(|other| !Rc::ptr_eq(other, process));
         self.publish_processes();
     }
 
     fn apply_report(
         &self,
-        index: u8,
+        process: &PredecessorChannel,
         (report, mut descriptors): (Report, ImportedDescriptors),
     ) -> Result<()> {
+        let index = process.quic.process_index;
         match report {
             Report::Status(status) => {
                 self.table.borrow_mut().record_status(index, status);
@@ -154,18 +184,43 @@ impl Predecessors {
                     tracing::warn!(%error, "cannot continue a predecessor's connection");
                 }
             }
-            Report::QuicConnection(state) => {
-                if let Err(error) = self.data_path.quic.import_client(&state) {
-                    tracing::warn!(%error, "cannot continue a predecessor's QUIC connection");
-                }
-            }
             Report::Summary(json) => {
-                let summary = serde_json::from_str(&json)?;
+                let summary: ProcessSummary = serde_json::from_str(&json)?;
+                if summary.quic_format == quic::TRANSFER_FORMAT && !process.has_quic_request.get() {
+                    self.request_quic_tunnels(process);
+                }
                 let events = self.table.borrow_mut().record_summary(index, summary, Instant::now());
                 self.data_path.recorder.events.add_events(events);
             }
+            Report::QuicTunnels(states) => {
+                for error in states.iter().filter_map(|it| self.add_quic_tunnel(it).err()) {
+                    tracing::warn!(%error, "cannot continue a predecessor's QUIC connections");
+                }
+                self.request_quic_tunnels(process);
+            }
         }
         Ok(())
+    }
+
+    fn add_quic_tunnel(&self, state: &[u8]) -> Result<()> {
+        let state: quic::TunnelState = postcard::from_bytes_exact(state)?;
+        let service = self.data_path.directory.get_service(state.backend.service_id);
+        self.data_path.quic.add_tunnel(state, &service.context("their service was deleted")?);
+        Ok(())
+    }
+
+    /// Confirms the last batch of `process`. Asks for another, unless this process drains.
+    fn request_quic_tunnels(&self, process: &PredecessorChannel) {
+        let DataPath { config, admission, applied_versions, .. } = &*self.data_path;
+        let should_request = config.quic.inherit_connections
+            && admission.is_accepting()
+            && !self.is_upgrade_due.get();
+        let directive =
+            Directive::PassQuicTunnels(should_request.then(|| applied_versions.get_lowest()));
+        // After a failure, the next summary repeats it.
+        process
+            .has_quic_request
+            .set(process.channel.try_send(&directive).is_ok() && should_request);
     }
 
     fn publish_processes(&self) {

@@ -1,6 +1,6 @@
 //! What a replaced process does until its last connection has ended.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use splice_proto::id::Incarnation;
@@ -10,11 +10,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::session::Session;
+use super::{quic_export::QuicExport, session::Session};
 use crate::{
     data_path::DataPath,
     descriptors::ExportedDescriptors,
-    quic::ExportedClient,
     tcp::Connection,
     upgrade::{
         Channel,
@@ -32,16 +31,11 @@ const RESOLVE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct SuccessorChannel {
     channel: Arc<Channel>,
     connections: UnboundedReceiver<Connection>,
-    quic_clients: UnboundedReceiver<ExportedClient>,
 }
 
 impl SuccessorChannel {
-    pub(super) fn new(
-        channel: Channel,
-        connections: UnboundedReceiver<Connection>,
-        quic_clients: UnboundedReceiver<ExportedClient>,
-    ) -> Self {
-        Self { channel: channel.into(), connections, quic_clients }
+    pub(super) fn new(channel: Channel, connections: UnboundedReceiver<Connection>) -> Self {
+        Self { channel: channel.into(), connections }
     }
 
     /// Returns when this process has no connection left, or the successor stops or dies.
@@ -59,17 +53,23 @@ impl SuccessorChannel {
             result
                 .unwrap_or_else(|error| tracing::error!(%error, "a replaced process loses input"));
         };
+        let quic_export = QuicExport::default();
         let drain = async {
             // This also lets the metrics requests that were accepted before the commit end.
             sleep(CHECK_INTERVAL).await;
-            while data_path.admission.count_clients() > 0 {
+            loop {
+                if data_path.admission.count_clients() == 0 {
+                    data_path.flush_tunnels().await;
+                    if !quic_export.has_unconfirmed_batch.get() {
+                        break;
+                    }
+                }
                 sleep(CHECK_INTERVAL).await;
             }
-            data_path.flush_tunnels().await;
         };
         let result = tokio::select! {
-            result = send_reports(&self.channel, &mut self.connections, &mut self.quic_clients, &summary_request, session, data_path) => result,
-            result = apply_directives(&self.channel, incarnation, &summary_request, &finish_request, session, data_path) => result,
+            result = send_reports(&self.channel, &mut self.connections, &summary_request, session, data_path) => result,
+            result = apply_directives(&self.channel, incarnation, &summary_request, &finish_request, &quic_export, session, data_path) => result,
             () = session.follow_map_as_predecessor(incarnations) => Ok(()),
             () = drain => Ok(()),
             () = finish_on_request => Ok(()),
@@ -93,25 +93,19 @@ impl Drop for SuccessorChannel {
 async fn send_reports(
     channel: &Arc<Channel>,
     connections: &mut UnboundedReceiver<Connection>,
-    quic_clients: &mut UnboundedReceiver<ExportedClient>,
     summary_request: &Notify,
     session: &Session,
     data_path: &DataPath,
 ) -> Result<()> {
     let mut last_status = None;
     loop {
-        let (mut batch, mut quic_batch, mut reports) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut batch, mut reports) = (Vec::new(), Vec::new());
         tokio::select! {
             1.. = connections.recv_many(&mut batch, usize::MAX) => {}
-            1.. = quic_clients.recv_many(&mut quic_batch, usize::MAX) => {}
             () = summary_request.notified() => reports.push(Report::Summary(serde_json::to_string(&session.take_summary())?)),
             () = data_path.applied_versions.wait_for_confirmation() => {}
             () = sleep(CHECK_INTERVAL) => {}
         }
-        // `quic_batch` keeps this process running until they are sent.
-        reports.extend(
-            quic_batch.iter_mut().map(|it| Report::QuicConnection(mem::take(&mut it.state))),
-        );
         let status = PredecessorStatus {
             applied_version: data_path.applied_versions.get_lowest(),
             connection_count: data_path.admission.count_quic_clients(),
@@ -136,10 +130,11 @@ fn send_batch(channel: &Channel, batch: Vec<Connection>, reports: &[Report]) -> 
 }
 
 async fn apply_directives(
-    channel: &Channel,
+    channel: &Arc<Channel>,
     incarnation: watch::Sender<Incarnation>,
     summary_request: &Notify,
     finish_request: &Notify,
+    quic_export: &QuicExport,
     session: &Session,
     data_path: &DataPath,
 ) -> Result<()> {
@@ -173,6 +168,9 @@ async fn apply_directives(
                         }
                     }
                 }
+            }
+            Directive::PassQuicTunnels(version) => {
+                quic_export.pass_tunnels(version, channel, data_path).await?
             }
             Directive::Stop => return Ok(()),
         }

@@ -121,18 +121,13 @@ async fn run_upgrade(
     let workers =
         spawn_blocking(move || transfer_tunnels(&channel, &shared_path, timeout)).await??;
     let (sender, connections) = unbounded_channel();
-    let (quic_sender, quic_clients) = unbounded_channel();
     for (worker, forwarding_socket) in workers.into_iter().zip(forwarding_sockets) {
-        let commit = Commit {
-            connections: sender.clone(),
-            quic_clients: quic_sender.clone(),
-            forwarding_socket,
-        };
+        let commit = Commit { connections: sender.clone(), forwarding_socket };
         worker.send(commit).expect("a worker that fails ends the process");
     }
     data_path.outbound.release_sessions();
     session.release_to_successor();
-    Ok(SuccessorChannel::new(reports, connections, quic_clients))
+    Ok(SuccessorChannel::new(reports, connections))
 }
 
 /// Binds one socket for each worker, which the successor's forwarding socket can reach.
@@ -218,7 +213,6 @@ fn transfer_tunnels(
     let (mut freeze_time, (result, results), mut workers) =
         (Instant::now(), mpsc::channel(), Vec::new());
     let mut input = receive_reply(channel, predecessor.deadline);
-    let includes_quic = matches!(input, PredecessorInput::Reply(Reply::PreparedForQuic));
     loop {
         let action = predecessor.handle_input(input, Instant::now())?;
         match action {
@@ -229,7 +223,6 @@ fn transfer_tunnels(
                     workers.push(worker);
                     Message::Export(ExportRequest {
                         channel: channel.clone(),
-                        includes_quic,
                         result: result.clone(),
                         commit,
                     })

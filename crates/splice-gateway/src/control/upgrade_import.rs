@@ -131,7 +131,7 @@ impl PendingUpgrade {
             let import = Import::Reserve(self.descriptor_count / self.workers.len());
             ensure!(worker.send(import).is_ok(), "a worker has failed");
         }
-        let can_import_quic = session.inherit_map(&self.map, self.incarnation)?;
+        session.inherit_map(&self.map, self.incarnation)?;
         let mut successor = Successor::new(self.workers.len(), self.previous_worker_count);
         let (mut action, mut tunnel) = (SuccessorAction::WaitForWorkers, None);
         loop {
@@ -140,13 +140,7 @@ impl PendingUpgrade {
                     self.wait_for_imports().map(|()| SuccessorInput::WorkersIdle)?
                 }
                 SuccessorAction::SendPrepared => {
-                    let should_import_quic =
-                        can_import_quic && data_path.config.quic.inherit_connections;
-                    self.channel.try_send(if should_import_quic {
-                        &Reply::PreparedForQuic
-                    } else {
-                        &Reply::Prepared
-                    })?;
+                    self.channel.try_send(&Reply::Prepared)?;
                     self.receive_export(session, data_path, &mut tunnel)?
                 }
                 // The worker decodes the tunnel while the next ones arrive.
@@ -178,13 +172,10 @@ impl PendingUpgrade {
         let connection_count = data_path.balancer.count_connections();
         session.predecessors.inherit_processes(self.predecessors);
         session.update_accepting();
-        // The imported QUIC connections need theirs before the first turn.
-        let (udp_listeners, tcp_listeners) = self.listeners.into_iter().partition(|it| it.is_udp);
-        session.inherit_quic_listeners(udp_listeners);
         for worker in self.workers {
             worker.send(Import::Commit).expect("a worker that fails ends the process");
         }
-        session.inherit_tcp_listeners(tcp_listeners);
+        session.inherit_listeners(self.listeners);
         session
             .predecessors
             .broadcast(&Directive::LoadCredentials(data_path.config.credentials.clone()));
@@ -200,12 +191,6 @@ impl PendingUpgrade {
         data_path: &DataPath,
         tunnel: &mut Option<Import>,
     ) -> Result<SuccessorInput> {
-        let find_service = |id| {
-            data_path
-                .directory
-                .get_service(id)
-                .with_context(|| format!("the map has no service {id}"))
-        };
         loop {
             let mut export = self.channel.receive(RECEIVE_TIMEOUT)?;
             while let (TunnelExport::OutboundSession(state), descriptors) = export {
@@ -237,15 +222,10 @@ impl PendingUpgrade {
                     TunnelExport::Tunnel { service_id, worker_index, client_count, state },
                     descriptors,
                 ) => {
-                    *tunnel = Some(Import::Tunnel(find_service(service_id)?, state, descriptors));
-                    return Ok(SuccessorInput::Tunnel { worker_index, client_count });
-                }
-                (
-                    TunnelExport::QuicTunnel { service_id, worker_index, client_count, state },
-                    descriptors,
-                ) => {
-                    *tunnel =
-                        Some(Import::QuicTunnel(find_service(service_id)?, state, descriptors));
+                    let service = data_path.directory.get_service(service_id);
+                    let service =
+                        service.with_context(|| format!("the map has no service {service_id}"))?;
+                    *tunnel = Some(Import::Tunnel(service, state, descriptors));
                     return Ok(SuccessorInput::Tunnel { worker_index, client_count });
                 }
             }

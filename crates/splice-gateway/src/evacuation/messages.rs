@@ -24,6 +24,7 @@ pub(super) struct Hello {
     pub(super) map_version: MapVersion,
     /// Those that need a descriptor.
     pub(super) connection_count: usize,
+    pub(super) quic_connection_count: usize,
     pub(super) buffer_bytes: usize,
 }
 
@@ -81,7 +82,7 @@ pub(super) enum Record {
     Connection(ByteBuf),
     /// A `FlowExport` of this public port, without links.
     UdpFlows(u16, ByteBuf),
-    /// A `QuicTunnelState` in the named format, without links.
+    /// A `quic::TunnelState` in the named format.
     QuicTunnel(String, ByteBuf),
     /// An `EvacuatedSession`.
     OutboundSession(ByteBuf),

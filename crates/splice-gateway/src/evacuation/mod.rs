@@ -30,7 +30,7 @@ use tokio::{
     task::{LocalSet, spawn_local},
     time::{sleep, timeout},
 };
-pub(crate) use worker::Task;
+pub(crate) use worker::{Task, run_task};
 
 use crate::data_path::DataPath;
 

@@ -24,8 +24,8 @@ use crate::{
     quic,
     tcp::{self, Connection, ConnectionState},
     upgrade::{
-        encode_quic_tunnel, encode_tunnel,
-        messages::{FlowExport, QuicTunnelState, TunnelState},
+        encode_tunnel,
+        messages::{FlowExport, TunnelState},
     },
     worker::{Message, Worker},
 };
@@ -120,21 +120,15 @@ impl Batch {
                     ));
                 }
                 (Record::QuicTunnel(_, state), Some((service, reservation))) => {
-                    let lease = service.assign_worker();
-                    let index = lease.worker_index;
-                    let task: Task = Box::new(move |worker| {
-                        drop(reservation);
-                        log_import_error(worker.import_quic_tunnel(
-                            &lease.service,
-                            &state,
-                            descriptors,
-                        ));
-                        worker.quic.start_imported_clients(&mut worker.core);
-                        worker.core.refresh_imported_backends(&lease.service);
-                        worker.run_actions();
-                        drop(listeners);
-                    });
-                    imports.push(run_task(data_path, index, task));
+                    let state = postcard::from_bytes_exact(&state).expect("the entry was checked");
+                    drop(reservation);
+                    let index = data_path.quic.add_tunnel(state, &service);
+                    // A task runs after the messages that were sent before it.
+                    imports.push(run_task(
+                        data_path,
+                        index,
+                        Box::new(|_: &mut Worker| drop(listeners)) as Task,
+                    ));
                 }
                 (Record::UdpFlows(port, state), tunnel) => {
                     let index = select_worker(port, data_path.mailboxes.get_worker_count());
@@ -215,7 +209,7 @@ impl Entry {
             }
             Record::QuicTunnel(format, state) => {
                 ensure!(format == quic::TRANSFER_FORMAT, "it cannot import the format {format:?}");
-                let state: QuicTunnelState =
+                let state: quic::TunnelState =
                     postcard::from_bytes_exact(state).context("a QUIC tunnel is malformed")?;
                 connection_count = state.clients.len();
                 listeners = data_path.quic.check_clients(state.clients)?;
@@ -262,18 +256,14 @@ impl Worker {
             let add_tunnel = || {
                 let tunnel = (service.clone(), backend.reserve_budget(settings, Instant::now())?);
                 if backend.is_quic {
-                    let (state, _) = encode_quic_tunnel(backend, keys, links, quic)?;
+                    let (state, listeners) = quic.take_tunnel(backend, &keys.clients)?;
                     batch.entries.push(Entry {
                         record: Record::QuicTunnel(quic::TRANSFER_FORMAT.into(), state.into()),
                         tunnel: Some(tunnel),
                         socket_count: 0,
                         session: None,
                         connection_count: keys.clients.len(),
-                        listeners: keys
-                            .clients
-                            .iter()
-                            .filter_map(|&key| quic.freeze_client(key))
-                            .collect(),
+                        listeners,
                     });
                     return Ok(());
                 }
@@ -303,7 +293,7 @@ impl Worker {
 }
 
 /// Sends `task` at once. The result never arrives if the process stops first.
-pub(super) fn run_task<T: Send + 'static, F: FnOnce(&mut Worker) -> T + Send + 'static>(
+pub(crate) fn run_task<T: Send + 'static, F: FnOnce(&mut Worker) -> T + Send + 'static>(
     data_path: &DataPath,
     worker_index: usize,
     task: F,

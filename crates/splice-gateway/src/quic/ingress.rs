@@ -147,7 +147,7 @@ impl QuicDriver {
         );
     }
 
-    fn send_envelope(&self, envelope: &Envelope, address: SocketAddr) {
+    pub(super) fn send_envelope(&self, envelope: &Envelope, address: SocketAddr) {
         let envelope = envelope.seal(&self.settings.forwarding_key);
         match self.resources.sockets.forwarding_socket.send_to(&envelope, address) {
             Ok(_) => self.resources.recorder.metrics.quic_forwarded_packets.inc(),
@@ -219,7 +219,8 @@ impl QuicDriver {
             };
             let Envelope { path, is_returned, packet } = envelope;
             if let Some(listener) = &sockets.find_listener(path.public_address) {
-                self.route_datagram(Datagram { listener, path, packet, hop: Hop::FromGateway });
+                let hop = if is_returned { Hop::Returned } else { Hop::FromGateway };
+                self.route_datagram(Datagram { listener, path, packet, hop });
             } else if !is_returned && self.successor_socket.is_none() {
                 self.send_envelope(&Envelope { is_returned: true, ..envelope }, sender);
             }
@@ -283,7 +284,7 @@ impl QuicDriver {
     ) {
         let gateway_id = self.settings.id_codec.decode_gateway_id(datagram.packet);
         let mut owner = gateway_id.map_or(Owner::Nobody, |id| self.roster.find_owner(id));
-        if self.relocate_datagram(&id, &owner, datagram) || self.forward_to_successor(datagram) {
+        if self.relocate_datagram(&id, &owner, datagram) {
             if let Some(DatagramEvent::NewConnection(incoming)) = event {
                 self.endpoint.ignore(incoming);
             }

@@ -12,7 +12,7 @@ use super::{
     ingress::Datagram,
     initial_keys::InitialKeys,
     listener::{Listener, Path},
-    transfer::InheritedClient,
+    transfer::InheritedTunnel,
 };
 
 pub(crate) enum Message {
@@ -26,7 +26,7 @@ pub(crate) enum Message {
     XdpPort(Box<super::xdp::Port>),
     Attempt(Box<Attempt>),
     Datagram(Box<OwnedDatagram>),
-    Client(Box<InheritedClient>),
+    Tunnel(Box<InheritedTunnel>),
 }
 
 /// A routed connection attempt, on its way to the worker that owns the service.
@@ -78,6 +78,8 @@ impl OwnedDatagram {
 pub(super) enum Hop {
     FromClient,
     FromGateway,
+    /// A gateway or a predecessor has sent it back.
+    Returned,
     /// A router sent it to the worker that has its connection.
     Final,
 }

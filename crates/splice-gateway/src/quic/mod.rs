@@ -65,7 +65,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::Client;
 use deferred::DeferredAttempts;
 use forwarding::{Roster, to_gateway_id};
 pub(crate) use listener::{Listener, create_public_socket};
@@ -88,10 +87,8 @@ use splice_gateway_core::ClientEvent;
 use splice_io::udp::ReceiveBatch;
 use splice_proto::tunnel;
 use table::{ClientTable, Entry};
-use tokio::sync::mpsc::UnboundedSender;
 pub(crate) use traffic_keys::SecretCapture;
-use transfer::PendingClient;
-pub(crate) use transfer::{ClientState, ExportedClient, TRANSFER_FORMAT};
+pub(crate) use transfer::{TRANSFER_FORMAT, TunnelState};
 
 use crate::{
     leg::{Core, QuicClientKey, Tunnel},
@@ -139,8 +136,6 @@ pub(crate) struct QuicDriver {
     is_forwarding_socket_readable: bool,
     /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
     successor_socket: Option<UdpSocket>,
-    /// After an upgrade that has transferred the tunnels, takes the other clients to the successor.
-    successor_outbox: Option<UnboundedSender<ExportedClient>>,
     xdp_port: Option<Box<xdp::Port>>,
     is_xdp_port_readable: bool,
     router: Router,
@@ -149,7 +144,6 @@ pub(crate) struct QuicDriver {
     retry_pacer: RetryPacer,
     attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
-    pending_clients: Vec<PendingClient>,
     pause_recovery: PauseRecovery,
     /// Allocated by the first read.
     batch: Option<Box<ReceiveBatch>>,
@@ -194,7 +188,6 @@ impl QuicDriver {
             has_unsteered_socket: false,
             is_forwarding_socket_readable: false,
             successor_socket: None,
-            successor_outbox: None,
             xdp_port: None,
             is_xdp_port_readable: false,
             router: Router::new(handshake_timeout),
@@ -206,7 +199,6 @@ impl QuicDriver {
             retry_pacer: RetryPacer::new(worker_share.div_ceil(BASE_RETRY_DIVISOR), Instant::now()),
             attempts: VecDeque::new(),
             clients: ClientTable::default(),
-            pending_clients: Vec::new(),
             pause_recovery: PauseRecovery::default(),
             batch: None,
             packet_pool: PacketPool::default(),
@@ -267,7 +259,7 @@ impl QuicDriver {
             Message::XdpPort(port) => self.set_xdp_port(port),
             Message::Attempt(attempt) => self.attempts.push_back(attempt),
             Message::Datagram(datagram) => self.handle_owned_datagram(&datagram),
-            Message::Client(client) => self.adopt_client(*client, core),
+            Message::Tunnel(tunnel) => self.import_tunnel(*tunnel, core),
         }
     }
 
@@ -397,9 +389,6 @@ impl QuicDriver {
 
     /// Relays a client's input and queues its packets. Returns `false` if its tunnel blocks it.
     fn serve_client(&mut self, index: usize, core: &mut Core) -> bool {
-        if self.successor_outbox.is_some() && self.pass_to_successor(index, core) {
-            return true;
-        }
         let handle = ConnectionHandle(index);
         let serve_entry = |entry: &mut Entry| {
             let client = &mut entry.client;
@@ -453,14 +442,15 @@ impl QuicDriver {
     }
 
     /// Sends the packets that are queued, and removes a client from the table and the endpoint.
-    fn remove_client(&mut self, index: usize) -> Option<Client> {
+    /// Returns its listener.
+    fn remove_client(&mut self, index: usize) -> Option<Arc<Listener>> {
         self.send_queued_packets();
         let entry = self.clients.remove(index)?;
         if let (Some(offload), Some(port)) = (&entry.offload, &self.xdp_port) {
             offload.remove_flow(port);
         }
         self.endpoint.handle_event(ConnectionHandle(index), EndpointEvent::drained());
-        Some(entry.client)
+        Some(entry.listener)
     }
 
     /// Sends the endpoint's response, which is in `send_buffer`.

@@ -1,6 +1,5 @@
-//! The QUIC connections that stay in a replaced process: unfinished handshakes, closing connections,
-//! and all others if the two processes have no transfer format in common, as with release 0.4.0.
-//! The newest process reads the public sockets, and forwards the others' packets.
+//! The newest process of a gateway reads the public sockets, and forwards the packets of the QUIC
+//! connections that its predecessors have not passed on. One of release 0.4.0 passes on none.
 
 use std::{
     net::{SocketAddr, UdpSocket},
@@ -9,14 +8,13 @@ use std::{
 
 use mio::{Interest, unix::SourceFd};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
     QuicDriver,
-    connection_id::{GatewayId, decode_worker_index, has_long_header},
+    connection_id::{GatewayId, decode_worker_index},
+    forwarding::Envelope,
     ingress::Datagram,
     message::Hop,
-    transfer::ExportedClient,
 };
 use crate::token::Source;
 
@@ -28,13 +26,8 @@ pub(crate) struct ForwardingTarget {
 }
 
 impl QuicDriver {
-    /// Leaves the shared sockets' input to the successor, and reads `socket` instead. With `outbox`,
-    /// the successor has taken the tunnels, and gets each other client after its handshake.
-    pub(crate) fn release_listeners(
-        &mut self,
-        socket: UdpSocket,
-        outbox: Option<UnboundedSender<ExportedClient>>,
-    ) {
+    /// Leaves the shared sockets' input to the successor, and reads `socket` instead.
+    pub(crate) fn release_listeners(&mut self, socket: UdpSocket) {
         // Deregistering fails only for a socket that is not registered.
         for (_, (listener, socket_index)) in self.listeners.drain() {
             let _ =
@@ -48,35 +41,33 @@ impl QuicDriver {
         if let Err(error) = self.registry.register(source, token, Interest::READABLE) {
             tracing::error!(%error, "cannot poll the successor's QUIC packets");
         }
-        (self.successor_socket, self.successor_outbox) = (Some(socket), outbox);
-        self.clients.list_indexes().for_each(|index| self.clients.update_client(index, |_| {}));
+        self.successor_socket = Some(socket);
     }
 
-    /// Returns whether the successor may have the unknown connection of `datagram`. It then gets the
-    /// packet, unless it has sent it here.
-    pub(super) fn forward_to_successor(&self, datagram: &Datagram) -> bool {
-        if self.successor_outbox.is_none() || has_long_header(datagram.packet) {
-            return false;
-        }
-        if datagram.hop != Hop::FromGateway
-            && let Ok(address) = self.resources.sockets.forwarding_socket.local_addr()
-        {
+    /// Forwards `datagram` if a running predecessor issued its ID. Returns whether one did.
+    pub(super) fn forward_to_predecessor(&self, id: GatewayId, datagram: &Datagram) -> bool {
+        self.roster.is_possible_own_id(id)
+            && (self.settings.id_codec.decode_process_index(datagram.packet))
+                .is_some_and(|index| self.forward_to_process(index, datagram))
+    }
+
+    /// Returns whether the predecessor `process_index` runs. A packet that was returned is dropped.
+    pub(super) fn forward_to_process(&self, process_index: u8, datagram: &Datagram) -> bool {
+        let address = self.find_predecessor(process_index, datagram.packet);
+        if let Some(address) = address.filter(|_| datagram.hop != Hop::Returned) {
             self.forward_to_gateway(address, datagram);
         }
-        true
+        address.is_some()
     }
 
-    /// Forwards `datagram` if a running predecessor issued its ID. Returns whether it did.
-    pub(super) fn forward_to_predecessor(&self, id: GatewayId, datagram: &Datagram) -> bool {
-        let address = self.find_predecessor(id, datagram.packet);
-        address.inspect(|&address| self.forward_to_gateway(address, datagram)).is_some()
-    }
-
-    fn find_predecessor(&self, id: GatewayId, packet: &[u8]) -> Option<SocketAddr> {
-        if !self.roster.is_possible_own_id(id) {
-            return None;
+    /// Sends `datagram` to the forwarding socket, which the newest process reads.
+    pub(super) fn return_to_successor(&self, &Datagram { path, packet, .. }: &Datagram) {
+        if let Ok(address) = self.resources.sockets.forwarding_socket.local_addr() {
+            self.send_envelope(&Envelope { path, is_returned: true, packet }, address);
         }
-        let process_index = self.settings.id_codec.decode_process_index(packet)?;
+    }
+
+    fn find_predecessor(&self, process_index: u8, packet: &[u8]) -> Option<SocketAddr> {
         let targets = self.resources.predecessors.read();
         let addresses =
             &targets.iter().find(|it| it.process_index == process_index)?.worker_addresses;

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::{
     QuicDriver, QuicResources,
-    connection_id::has_long_header,
+    connection_id::{CONNECTION_ID_LEN, has_long_header},
     forwarding::Owner,
     ingress::{Datagram, transfer_to_worker},
     message::{Hop, Message, OwnedDatagram},
@@ -44,6 +44,10 @@ enum Location {
     Frozen,
     /// The gateway of this name has it.
     Gateway(Arc<str>),
+    /// This replaced process has passed it to the newest one.
+    Successor,
+    /// The earlier process with this index has imported it, and has not passed it on.
+    Predecessor(u8),
 }
 
 /// Which packets of unknown connections go to the target of an evacuation.
@@ -61,19 +65,6 @@ pub(super) struct InheritedIds {
     relocations: Arc<Relocations>,
     ids: Vec<ConnectionId>,
     location: Location,
-}
-
-impl InheritedIds {
-    pub(super) fn new(
-        resources: &QuicResources,
-        ids: Vec<ConnectionId>,
-        worker_index: usize,
-    ) -> Self {
-        let (relocations, location) =
-            (resources.relocations.clone(), Location::Worker(worker_index));
-        relocations.0.write().locations.extend(ids.iter().map(|&id| (id, location.clone())));
-        Self { relocations, ids, location }
-    }
 }
 
 impl Drop for InheritedIds {
@@ -108,9 +99,47 @@ impl Relocations {
     pub(crate) fn remove_departed_ids(&self) {
         let table = &mut *self.0.write();
         if table.get_open_target().is_none() {
-            table.locations.retain(|_, location| matches!(location, Location::Worker(_)));
+            table.locations.retain(|_, location| !matches!(location, Location::Gateway(_)));
             table.locations.shrink_to_fit();
         }
+    }
+
+    /// Returns the IDs of this gateway's connections that do not name their process, each with the
+    /// index of that process. `own_index` is that of this one.
+    pub(crate) fn export_inherited_ids(&self, own_index: u8) -> Vec<(Vec<u8>, u8)> {
+        let table = self.0.read();
+        let entries = table.locations.iter().filter_map(|(id, location)| match *location {
+            Location::Worker(_) => Some((id.to_vec(), own_index)),
+            Location::Predecessor(index) => Some((id.to_vec(), index)),
+            Location::Frozen | Location::Gateway(_) | Location::Successor => None,
+        });
+        entries.collect()
+    }
+
+    /// Adds a predecessor's result of [`Self::export_inherited_ids`].
+    pub(crate) fn import_inherited_ids(&self, ids: &[(Vec<u8>, u8)]) {
+        let ids = ids.iter().filter(|(id, _)| id.len() == CONNECTION_ID_LEN);
+        let entries = ids.map(|(id, index)| (ConnectionId::new(id), Location::Predecessor(*index)));
+        self.0.write().locations.extend(entries);
+    }
+
+    /// Forgets the IDs of a predecessor that has exited.
+    pub(crate) fn remove_process(&self, index: u8) {
+        self.0.write().locations.retain(|_, location| *location != Location::Predecessor(index));
+    }
+
+    /// Directs the IDs of each client to a worker. No packet precedes what `send_import` sends there.
+    pub(super) fn inherit_ids(
+        self: &Arc<Self>,
+        client_ids: Vec<Vec<ConnectionId>>,
+        worker_index: usize,
+        send_import: impl FnOnce(Vec<InheritedIds>),
+    ) {
+        let (mut table, location) = (self.0.write(), Location::Worker(worker_index));
+        table.locations.extend(client_ids.iter().flatten().map(|&id| (id, location.clone())));
+        let create_guard =
+            |ids| InheritedIds { relocations: self.clone(), ids, location: location.clone() };
+        send_import(client_ids.into_iter().map(create_guard).collect());
     }
 
     /// Buffers the packets of `ids` until [`QuicResources::release_frozen_ids`].
@@ -129,13 +158,14 @@ impl Table {
 
 impl QuicResources {
     /// Routes the buffered packets of a batch again. The connections that no worker has imported
-    /// since their export are the target's.
-    pub(crate) fn release_frozen_ids(&self) {
+    /// since their export are now at the gateway `target`, or without one at the newest process.
+    pub(crate) fn release_frozen_ids(&self, target: Option<&str>) {
         let table = &mut *self.relocations.0.write();
-        let Some((target, _)) = &table.target else { return };
+        let new_location =
+            target.map_or(Location::Successor, |name| Location::Gateway(name.into()));
         for id in mem::take(&mut table.frozen_ids) {
             if let Some(location @ Location::Frozen) = table.locations.get_mut(&id) {
-                *location = Location::Gateway(target.clone());
+                *location = new_location.clone();
             }
         }
         for datagram in mem::take(&mut table.frozen_datagrams) {
@@ -174,7 +204,9 @@ impl QuicDriver {
             }
             Some(Location::Gateway(name)) => match table.get_open_target() {
                 // The target returns a packet that it does not know, unless that is in an envelope.
-                Some((target, outbox)) if target == name && datagram.hop != Hop::FromGateway => {
+                Some((target, outbox))
+                    if target == name && matches!(datagram.hop, Hop::FromClient | Hop::Final) =>
+                {
                     self.send_to_target(outbox, datagram);
                 }
                 _ => {
@@ -182,6 +214,8 @@ impl QuicDriver {
                     address.inspect(|&address| self.forward_to_gateway(address, datagram));
                 }
             },
+            Some(Location::Successor) => self.return_to_successor(datagram),
+            Some(&Location::Predecessor(index)) => return self.forward_to_process(index, datagram),
             None => {
                 let Some((target, outbox)) = table.get_open_target() else { return false };
                 let required = match has_long_header(datagram.packet) {

@@ -1,14 +1,13 @@
-//! Moves QUIC clients to another process, in an upgrade or an evacuation.
+//! Moves tunnels of QUIC clients to another process, after an upgrade or in an evacuation.
 //!
-//! An export is a copy, and only one copy may ever send: two would reuse nonces. So the exporter
-//! releases a client before its next turn, unless it knows that no importer will run one.
+//! Only one copy of a connection may ever send, because two would reuse nonces. So an export forgets it.
 
-use std::{mem, net::SocketAddr, sync::Arc, time::Instant};
+use std::{net::SocketAddr, sync::Arc, time::Instant};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use quinn_proto::{ConnectionHandle, ConnectionId, EndpointEvent};
 use serde::{Deserialize, Serialize};
-use splice_gateway_core::{BackendState, ClientKey, ImportedBackend, Lease, Service, SourcePermit};
+use splice_gateway_core::{BackendState, ClientKey, Lease, Service};
 
 use super::{
     Listener, QuicDriver, QuicResources,
@@ -21,10 +20,18 @@ use super::{
 };
 use crate::leg::{Core, Leg, QuicClientKey};
 
-/// Names the layout of [`ClientState`], which includes quinn's. Change it with either.
+/// Names the layout of [`TunnelState`], which includes quinn's. Change it with either.
 pub(crate) const TRANSFER_FORMAT: &str = "quic-1";
 
-/// The driver's part of a client. Its serialized form is positional, and holds the traffic secrets.
+/// One tunnel with its clients, and without links. Its serialized form is positional, and holds the
+/// traffic secrets.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TunnelState {
+    pub(crate) backend: BackendState,
+    pub(crate) clients: Vec<ClientState>,
+}
+
+/// The driver's part of a client.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ClientState {
     /// Its listener's, which may be a wildcard.
@@ -35,66 +42,58 @@ pub(crate) struct ClientState {
     client: client::ClientState,
 }
 
-/// An encoded [`ClientState`] without a tunnel. It counts as a connection until it is dropped.
-pub(crate) struct ExportedClient {
-    pub(crate) state: Vec<u8>,
-    _permit: SourcePermit,
-}
-
-/// A client on its way to the worker that imports it.
-pub(crate) struct InheritedClient {
-    state: ClientState,
-    lease: Option<Lease>,
-    ids: InheritedIds,
-}
-
-/// An imported client that is not served yet, because it lacks its listener.
-pub(super) struct PendingClient {
-    client: Client,
-    ids: InheritedIds,
-    addresses: [SocketAddr; 2],
-}
-
-impl ClientState {
-    fn list_ids(&self) -> Vec<ConnectionId> {
-        self.ids.iter().map(|id| ConnectionId::new(id)).collect()
-    }
+/// A tunnel on its way to the worker that imports it.
+pub(crate) struct InheritedTunnel {
+    state: TunnelState,
+    /// It selects the worker, and keeps a shutdown waiting.
+    lease: Lease,
+    /// Those of each client.
+    ids: Vec<InheritedIds>,
 }
 
 impl QuicResources {
+    /// Fails unless this process may have `count` further connections.
+    pub(crate) fn check_capacity(&self, count: usize) -> Result<()> {
+        let max_count = self.config.limits.max_quic_connections;
+        let available_count = max_count.saturating_sub(self.admission.count_quic_clients());
+        ensure!(
+            count <= available_count,
+            "its limits.max_quic_connections leaves {available_count} for {count} connections"
+        );
+        Ok(())
+    }
+
     /// Checks that an import of `states` will succeed. Keep the returned listeners until then.
     pub(crate) fn check_clients(&self, states: Vec<ClientState>) -> Result<Vec<Arc<Listener>>> {
-        let max_count = self.config.limits.max_quic_connections;
-        ensure!(
-            self.admission.count_quic_clients() + states.len() <= max_count,
-            "it has reached limits.max_quic_connections = {max_count}"
-        );
+        self.check_capacity(states.len())?;
         let mut endpoint = Settings::new(0, 0, &self.config, &self.tls_configs).create_endpoint();
         let check_client = |state: ClientState| {
+            let listener = self.open_listener(&state)?;
             Client::import_state(state.client, None, &mut endpoint, self, Instant::now())
                 .context("a QUIC connection is malformed")?;
-            self.open_listener([state.public_address, state.listener_address])
+            Ok(listener)
         };
         states.into_iter().map(check_client).collect()
     }
 
-    /// Gives the `state` of an [`ExportedClient`] to a worker.
-    pub(crate) fn import_client(&self, state: &[u8]) -> Result<()> {
-        let state: ClientState = postcard::from_bytes_exact(state)?;
-        let find_service = |id| self.directory.get_service(id).context("its service was deleted");
-        let service = state.client.service_id.map(find_service).transpose()?;
-        let lease = service.map(|service| service.assign_worker());
-        let worker_index = (lease.as_ref().map(|lease| lease.worker_index))
-            .unwrap_or_else(|| rand::random_range(0..self.mailboxes.get_worker_count()));
-        let ids = InheritedIds::new(self, state.list_ids(), worker_index);
-        let client = InheritedClient { state, lease, ids };
-        self.mailboxes.send(worker_index, Message::Client(client.into()));
-        Ok(())
+    /// Sends a tunnel of `service` to a worker, which gets the packets of its clients from now on.
+    /// Returns the index of that worker.
+    pub(crate) fn add_tunnel(&self, state: TunnelState, service: &Arc<Service>) -> usize {
+        let lease = service.assign_worker();
+        let worker_index = lease.worker_index;
+        let list_ids = |it: &ClientState| it.ids.iter().map(|id| ConnectionId::new(id)).collect();
+        let client_ids = state.clients.iter().map(list_ids).collect();
+        self.relocations.inherit_ids(client_ids, worker_index, |ids| {
+            let tunnel = InheritedTunnel { state, lease, ids };
+            self.mailboxes.send(worker_index, Message::Tunnel(tunnel.into()));
+        });
+        worker_index
     }
 
     /// Binds the exporter's address if no listener serves the public one, whose URL may be gone.
-    fn open_listener(&self, [public_address, address]: [SocketAddr; 2]) -> Result<Arc<Listener>> {
-        (self.sockets.find_listener(public_address))
+    fn open_listener(&self, state: &ClientState) -> Result<Arc<Listener>> {
+        let address = state.listener_address;
+        (self.sockets.find_listener(state.public_address))
             .map_or_else(|| self.bind_listener(address, None), Ok)
             .with_context(|| format!("cannot bind {address} for QUIC connections"))
     }
@@ -104,15 +103,6 @@ impl QuicDriver {
     /// Sends the queued packets, and tells `core` of each close. Run the actions afterwards.
     pub(crate) fn prepare_export(&mut self, core: &mut Core) {
         self.serve_due_clients(core);
-    }
-
-    /// Copies the clients `keys` of one tunnel.
-    pub(crate) fn export_clients(&self, keys: &[ClientKey]) -> Result<Vec<ClientState>> {
-        let export_client = |&key| self.export_client(self.clients.find_index(key)?);
-        keys.iter()
-            .map(export_client)
-            .collect::<Option<_>>()
-            .context("a QUIC connection is closing")
     }
 
     /// Returns the address that a client has dialled, or `None` unless it uses QUIC.
@@ -126,107 +116,72 @@ impl QuicDriver {
         entries.map(Entry::get_public_address)
     }
 
-    /// Like [`Self::release_client`], and buffers the client's packets during an evacuation's commit.
-    /// Returns its listener, which an abort needs again.
-    pub(crate) fn freeze_client(&mut self, key: ClientKey) -> Option<Arc<Listener>> {
-        let index = self.clients.find_index(key)?;
-        let ids = self.endpoint.iter_local_ids(ConnectionHandle(index));
-        self.resources.relocations.freeze_ids(&Vec::from_iter(ids));
-        let listener = self.clients.get_listener(index).cloned();
-        self.remove_client(index);
-        listener
-    }
-
-    /// Forgets an exported client without a packet, if it uses QUIC.
-    pub(crate) fn release_client(&mut self, key: ClientKey) {
-        self.clients.find_index(key).and_then(|index| self.remove_client(index));
-    }
-
-    /// Continues a tunnel of `service`, whose clients are `states`. It sends nothing, and the clients
-    /// are not served before [`Self::start_imported_clients`].
-    pub(crate) fn import_tunnel(
+    /// Returns an encoded [`TunnelState`] of the clients `keys`, and the listeners that an import
+    /// into this process would need. It forgets those clients, and buffers their packets.
+    pub(crate) fn take_tunnel(
         &mut self,
-        service: &Arc<Service>,
-        mut backend: BackendState,
-        states: Vec<ClientState>,
-        core: &mut Core,
-    ) -> Result<ImportedBackend> {
-        ensure!(
-            backend.count_clients() == states.len(),
-            "a tunnel of service {} has other QUIC connections than its state names",
-            service.name
-        );
-        (self.now, backend.is_quic) = (core.now(), true);
-        let mut clients = Vec::new();
-        for state in states {
-            let ids = InheritedIds::new(&self.resources, state.list_ids(), self.worker_index);
-            let lease = Some(service.inherit_lease(self.worker_index));
-            match self.import_client(InheritedClient { state, lease, ids }) {
-                Ok(client) => clients.push(client),
-                Err(error) => return Err(self.discard_clients(clients, error)),
+        backend: BackendState,
+        keys: &[ClientKey],
+    ) -> Result<(Vec<u8>, Vec<Arc<Listener>>)> {
+        let indexes = Vec::from_iter(keys.iter().filter_map(|&key| self.clients.find_index(key)));
+        let clients = Vec::from_iter(indexes.iter().filter_map(|&index| self.export_client(index)));
+        ensure!(clients.len() == keys.len(), "a QUIC connection is closing");
+        let state = postcard::to_vec(&TunnelState { backend, clients })?;
+        let handles = indexes.iter().map(|&index| ConnectionHandle(index));
+        self.resources
+            .relocations
+            .freeze_ids(&Vec::from_iter(handles.flat_map(|it| self.endpoint.iter_local_ids(it))));
+        Ok((state, indexes.into_iter().filter_map(|index| self.remove_client(index)).collect()))
+    }
+
+    pub(super) fn import_tunnel(&mut self, tunnel: InheritedTunnel, core: &mut Core) {
+        let (service, mut entries) = (tunnel.lease.service.clone(), Vec::new());
+        if let Err(error) = self.import_clients(tunnel, &mut entries, core) {
+            let error = format!("{error:#}");
+            tracing::error!(error, service = service.name, "cannot continue QUIC connections");
+            for entry in entries {
+                let handle = ConnectionHandle(entry.client.key.index as usize);
+                self.endpoint.handle_event(handle, EndpointEvent::drained());
             }
+            return;
         }
-        let mut indexes = clients.iter().map(|it| it.client.key.index);
+        for entry in entries {
+            let index = entry.client.key.index as usize;
+            self.clients.insert(index, Box::new(entry));
+            self.clients.update_client(index, |_| {});
+        }
+        service.inherit_tunnel(self.worker_index);
+        core.refresh_imported_backends(&service);
+    }
+
+    /// Appends to `entries` each client that it adds to the endpoint.
+    fn import_clients(
+        &mut self,
+        tunnel: InheritedTunnel,
+        entries: &mut Vec<Entry>,
+        core: &mut Core,
+    ) -> Result<()> {
+        let InheritedTunnel { state: TunnelState { mut backend, clients }, lease, ids } = tunnel;
+        ensure!(backend.count_clients() == clients.len(), "its tunnel has other clients");
+        for (state, ids) in clients.into_iter().zip(ids) {
+            let (resources, endpoint) = (&self.resources, &mut self.endpoint);
+            let listener = resources.open_listener(&state)?;
+            let lease = Some(lease.service.inherit_lease(self.worker_index));
+            let client = Client::import_state(state.client, lease, endpoint, resources, self.now)
+                .context("a connection is malformed, or has the ID of another")?;
+            entries.push_mut(Entry::new(client, listener)).inherited_ids = Some(ids.into());
+        }
+        let mut indexes = entries.iter().map(|entry| entry.client.key.index);
         let create_leg = |client| {
             let index = indexes.next().expect("the counts are equal");
             Leg::QuicConnection(QuicClientKey { index, client })
         };
-        let keys = match core.import_backend(service, backend, create_leg) {
-            Ok(keys) => keys,
-            Err(error) => return Err(self.discard_clients(clients, error.into())),
-        };
-        for (pending, &(key, stream)) in clients.iter_mut().zip(&keys.clients) {
-            pending.client.join_tunnel(key, stream, core);
+        backend.is_quic = true;
+        let keys = core.import_backend(&lease.service, backend, create_leg)?;
+        for (entry, (key, stream)) in entries.iter_mut().zip(keys.clients) {
+            entry.client.join_tunnel(key, stream, core);
         }
-        self.pending_clients.extend(clients);
-        Ok(keys)
-    }
-
-    /// Serves the imported clients from now on. Call it only after the commit, and before any action.
-    pub(crate) fn start_imported_clients(&mut self, core: &mut Core) {
-        for PendingClient { mut client, ids, addresses } in mem::take(&mut self.pending_clients) {
-            let index = client.key.index as usize;
-            match self.resources.open_listener(addresses) {
-                Ok(listener) => {
-                    let mut entry = Box::new(Entry::new(client, listener));
-                    entry.inherited_ids = Some(ids.into());
-                    self.clients.insert(index, entry);
-                    self.clients.update_client(index, |_| {});
-                }
-                Err(error) => {
-                    client.fail_without_listener(format!("{error:#}"), core);
-                    self.endpoint.handle_event(ConnectionHandle(index), EndpointEvent::drained());
-                }
-            }
-        }
-    }
-
-    /// Continues a client without a tunnel.
-    pub(super) fn adopt_client(&mut self, client: InheritedClient, core: &mut Core) {
-        let result = self.import_client(client).and_then(|mut pending| {
-            if !pending.client.join_core(core) {
-                return Err(self.discard_clients(vec![pending], anyhow!("it lacks its tunnel")));
-            }
-            self.pending_clients.push(pending);
-            Ok(())
-        });
-        match result {
-            Ok(()) => self.start_imported_clients(core),
-            Err(error) => tracing::warn!(%error, "cannot continue a predecessor's QUIC connection"),
-        }
-    }
-
-    /// In a replaced process, passes client `index` on if its handshake is complete. Returns whether it has.
-    pub(super) fn pass_to_successor(&mut self, index: usize, core: &mut Core) -> bool {
-        let Some(outbox) = self.successor_outbox.clone() else { return false };
-        let entry = self.clients.find_entry(index).filter(|it| it.client.can_move_alone());
-        let Some(state) = entry.and_then(|_| self.export_client(index)) else { return false };
-        let state = postcard::to_vec(&state).expect("each sequence has a length");
-        let client = self.remove_client(index).expect("the client was just exported");
-        core.release_client(client.key.client);
-        // Without a successor this process exits.
-        let _ = outbox.send(ExportedClient { state, _permit: client.into_permit() });
-        true
+        Ok(())
     }
 
     fn export_client(&self, index: usize) -> Option<ClientState> {
@@ -238,22 +193,5 @@ impl QuicDriver {
             ids: ids.map(|id| id[..].try_into().ok()).collect::<Option<_>>()?,
             client: entry.client.export_state(&self.endpoint, self.now)?,
         })
-    }
-
-    fn import_client(&mut self, inherited: InheritedClient) -> Result<PendingClient> {
-        let InheritedClient { state, lease, ids } = inherited;
-        let (endpoint, resources) = (&mut self.endpoint, &self.resources);
-        let client = Client::import_state(state.client, lease, endpoint, resources, self.now)
-            .context("a QUIC connection is malformed, or has the ID of another")?;
-        Ok(PendingClient { client, ids, addresses: [state.public_address, state.listener_address] })
-    }
-
-    /// Reverses imports that `error` has interrupted.
-    fn discard_clients(&mut self, clients: Vec<PendingClient>, error: Error) -> Error {
-        for PendingClient { client, .. } in clients {
-            let handle = ConnectionHandle(client.key.index as usize);
-            self.endpoint.handle_event(handle, EndpointEvent::drained());
-        }
-        error
     }
 }

@@ -14,7 +14,6 @@ use super::{
     test_peers::{Peer, complete_handshake},
     tls::{export_keys, import_keys},
 };
-use crate::upgrade::messages::QuicTunnelState;
 
 const STREAM_COUNT: usize = 3;
 const TRAFFIC_MS: u64 = 3000;
@@ -218,7 +217,8 @@ fn endpoint_refuses_a_second_copy() {
 #[test]
 fn tunnel_in_the_current_format_imports() {
     assert_eq!(super::TRANSFER_FORMAT, "quic-1");
-    let tunnel: QuicTunnelState = postcard::from_bytes_exact(splice_golden::QUIC_TUNNEL).unwrap();
+    let tunnel: super::TunnelState =
+        postcard::from_bytes_exact(splice_golden::QUIC_TUNNEL).unwrap();
     let ([_, mut server], now) = complete_handshake();
     assert_eq!(tunnel.clients.len(), 2);
     for client in tunnel.clients {

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use socket2::Socket;
 use splice_client::ControlAddresses;
 pub(crate) use splice_gateway_core::upgrade::format::{PredecessorStatus, Reply};
@@ -14,7 +15,7 @@ use super::channel::ChannelState;
 use crate::{
     descriptors::{DescriptorIndex, ImportedDescriptors},
     links::LinkState,
-    quic::{self, ForwardingTarget},
+    quic::ForwardingTarget,
     tcp::{ClientState, ConnectionState},
 };
 
@@ -104,14 +105,6 @@ pub(crate) enum TunnelExport {
     },
     /// Release 0.4.0 cannot read it, so an upgrade to that release fails instead of losing the legs.
     OutboundSession(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Like `Tunnel`, with a [`QuicTunnelState`]. It goes only to a successor that has sent `PreparedForQuic`.
-    QuicTunnel {
-        service_id: ServiceId,
-        worker_index: usize,
-        client_count: usize,
-        #[serde(with = "serde_bytes")]
-        state: Vec<u8>,
-    },
 }
 
 /// One tunnel with its links and clients.
@@ -120,14 +113,6 @@ pub(crate) struct TunnelState {
     pub(crate) backend: BackendState,
     pub(super) links: Vec<LinkState>,
     pub(super) clients: Vec<ClientState>,
-}
-
-/// One tunnel with its links and QUIC clients, in the format [`quic::TRANSFER_FORMAT`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct QuicTunnelState {
-    pub(crate) backend: BackendState,
-    pub(super) links: Vec<LinkState>,
-    pub(crate) clients: Vec<quic::ClientState>,
 }
 
 /// UDP flows of one public port.
@@ -152,8 +137,8 @@ pub(crate) enum Report {
     Connection(Box<ConnectionState>),
     /// A `ProcessSummary` in JSON. It answers `LoadCredentials` and `Poll`.
     Summary(String),
-    /// The `ClientState` of a QUIC connection that had no tunnel at the commit. It follows `PreparedForQuic` only.
-    QuicConnection(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Answers [`Directive::PassQuicTunnels`], with encoded `quic::TunnelState`s.
+    QuicTunnels(Vec<ByteBuf>),
 }
 
 /// To a predecessor, after the commit. The end of the channel tells it to exit.
@@ -167,6 +152,9 @@ pub(crate) enum Directive {
     Stop,
     /// A [`SharedSettings`] in JSON. It goes only to a process that has sent a `Summary`.
     Poll(String),
+    /// Confirms the last [`Report::QuicTunnels`]. With the newest process's map version, it asks for
+    /// the next one. It goes only to a process that has named its format in a `Summary`, or has sent one.
+    PassQuicTunnels(Option<MapVersion>),
 }
 
 /// What each process of a gateway takes from the newest one.

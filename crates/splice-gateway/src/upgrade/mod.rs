@@ -2,10 +2,8 @@
 
 mod channel;
 pub(crate) mod messages;
-mod quic;
 mod udp;
 mod worker;
 
 pub(crate) use channel::{Channel, UpgradeListener};
-pub(crate) use quic::encode_quic_tunnel;
 pub(crate) use worker::{Commit, ExportRequest, Import, encode_tunnel};

@@ -13,13 +13,11 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::{
     channel::Channel,
     messages::{TunnelExport, TunnelState},
-    quic::encode_quic_tunnel,
 };
 use crate::{
     descriptors::{ExportedDescriptors, ImportedDescriptors},
     leg::Leg,
     links::LinkDriver,
-    quic::ExportedClient,
     tcp::{Clients, Connection},
     worker::Worker,
 };
@@ -32,8 +30,6 @@ const HEAP_BLOCK_BYTES: usize = 96 << 10;
 /// Freezes a predecessor's worker, and has it send its tunnels.
 pub(crate) struct ExportRequest {
     pub(crate) channel: Arc<Channel>,
-    /// The successor imports QUIC connections. Otherwise they stay in this process.
-    pub(crate) includes_quic: bool,
     pub(crate) result: mpsc::Sender<Result<()>>,
     /// The worker continues as before if the sender is dropped.
     pub(crate) commit: mpsc::Receiver<Commit>,
@@ -43,7 +39,6 @@ pub(crate) struct ExportRequest {
 pub(crate) struct Commit {
     /// Takes the connections that have no tunnel yet to the successor.
     pub(crate) connections: UnboundedSender<Connection>,
-    pub(crate) quic_clients: UnboundedSender<ExportedClient>,
     /// Receives this worker's QUIC packets from the successor.
     pub(crate) forwarding_socket: UdpSocket,
 }
@@ -54,8 +49,6 @@ pub(crate) enum Import {
     Reserve(usize),
     /// An encoded [`TunnelState`].
     Tunnel(Arc<Service>, Vec<u8>, ImportedDescriptors),
-    /// An encoded `QuicTunnelState`.
-    QuicTunnel(Arc<Service>, Vec<u8>, ImportedDescriptors),
     /// An encoded `FlowExport`.
     UdpFlows {
         port: u16,
@@ -71,25 +64,18 @@ pub(crate) enum Import {
 impl Worker {
     /// Runs between two turns, and returns once the upgrade is committed or has failed.
     pub(crate) fn run_export(&mut self, request: ExportRequest) {
-        self.quic.prepare_export(&mut self.core);
         self.core.prepare_export();
         self.run_actions();
         let udp_listeners = self.udp.prepare_export(&mut self.core);
         // The receiver is gone if the upgrade has already failed.
-        let _ = request.result.send(self.export_tunnels(&request.channel, request.includes_quic));
+        let _ = request.result.send(self.export_tunnels(&request.channel));
         let Ok(commit) = request.commit.recv() else { return };
-        let released = self.core.release_backends(!request.includes_quic);
+        let released = self.core.release_backends();
         released.links.into_iter().for_each(|key| self.links.release_link(key));
-        for key in released.clients {
-            self.tcp.clients.release_client(key);
-            self.quic.release_client(key);
-        }
+        released.clients.into_iter().for_each(|key| self.tcp.clients.release_client(key));
         self.udp.release_listeners(udp_listeners);
         self.tcp.start_forwarding(commit.connections);
-        self.quic.release_listeners(
-            commit.forwarding_socket,
-            request.includes_quic.then_some(commit.quic_clients),
-        );
+        self.quic.release_listeners(commit.forwarding_socket);
         self.run_actions();
     }
 
@@ -103,14 +89,6 @@ impl Worker {
                     error =
                         error.or_else(|| self.import_tunnel(&service, &state, descriptors).err());
                 }
-                Import::QuicTunnel(service, state, descriptors) => {
-                    // The group's secret replaces the endpoint, so it must come first.
-                    for message in self.quic.take_messages() {
-                        self.quic.handle_message(message, &mut self.core);
-                    }
-                    error = error
-                        .or_else(|| self.import_quic_tunnel(&service, &state, descriptors).err());
-                }
                 Import::UdpFlows { port, directory, state, descriptors } => {
                     let find_service = |id| directory.get_service(id);
                     error = error.or_else(|| {
@@ -118,36 +96,24 @@ impl Worker {
                     });
                 }
                 Import::Report(reply) => _ = reply.send(error.take().map_or(Ok(()), Err)),
-                Import::Commit => {
-                    self.quic.start_imported_clients(&mut self.core);
-                    return true;
-                }
+                Import::Commit => return true,
             }
         }
         false
     }
 
-    fn export_tunnels(&mut self, channel: &Channel, includes_quic: bool) -> Result<()> {
+    fn export_tunnels(&mut self, channel: &Channel) -> Result<()> {
         for (backend, keys) in self.core.export_backends() {
             if let Some(port) = backend.udp_port {
                 self.export_flows(port, backend, &keys, channel)?;
                 continue;
             }
             let (service_id, worker_index) = (backend.service_id, self.index);
+            let (state, descriptors) =
+                encode_tunnel(backend, &keys, &self.links, &self.tcp.clients)?;
             let client_count = keys.clients.len();
-            if !backend.is_quic {
-                let (state, descriptors) =
-                    encode_tunnel(backend, &keys, &self.links, &self.tcp.clients)?;
-                let transfer =
-                    TunnelExport::Tunnel { service_id, worker_index, client_count, state };
-                channel.send(&transfer, &descriptors)?;
-            } else if includes_quic {
-                let (state, descriptors) =
-                    encode_quic_tunnel(backend, &keys, &self.links, &self.quic)?;
-                let transfer =
-                    TunnelExport::QuicTunnel { service_id, worker_index, client_count, state };
-                channel.send(&transfer, &descriptors)?;
-            }
+            let transfer = TunnelExport::Tunnel { service_id, worker_index, client_count, state };
+            channel.send(&transfer, &descriptors)?;
         }
         self.export_ended_flows(channel)
     }

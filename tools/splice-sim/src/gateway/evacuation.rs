@@ -311,11 +311,8 @@ impl Gateway {
             assert!(!is_served, "P11: a connection has two senders");
             drop(reservation);
             let process = self.processes.last_mut().expect("a gateway has a process");
-            let index = service.assign_worker().worker_index;
             let peers = export.peers.clone();
-            process.import_tunnel(index, export, Some(service.clone()), environment);
-            process.workers[index].core.refresh_imported_backends(&service);
-            process.workers[index].run_actions(environment);
+            process.add_tunnel(export, &service, environment);
             // This gateway may have confirmed a fence while the tunnel belonged to no worker.
             let generation = service.get_route().map(|route| route.generation);
             for peer in peers.iter().map(|peer| peer.borrow()) {

@@ -111,6 +111,7 @@ impl Gateway {
 
     pub fn run_step(&mut self, environment: &mut Environment) {
         self.advance_upgrade(environment);
+        self.pass_quic_batch(environment);
         if environment.can_reach_control(&self.health) {
             self.exchange_with_control(environment);
         }

@@ -48,8 +48,6 @@ pub(super) struct Upgrade {
     replies: VecDeque<Reply>,
     is_shut_down: bool,
     is_committed: bool,
-    /// Otherwise the QUIC clients stay in the predecessor.
-    includes_quic: bool,
 }
 
 /// One encoded [`TunnelState`] with its sockets.
@@ -138,8 +136,42 @@ impl Gateway {
             replies: VecDeque::new(),
             is_shut_down: false,
             is_committed: false,
-            includes_quic: environment.draw_bool(0.5),
         });
+    }
+
+    /// Passes a batch of QUIC tunnels from a replaced process to the newest one. Every other process
+    /// keeps them, as one of release 0.4.0 does.
+    pub(super) fn pass_quic_batch(&mut self, environment: &mut Environment) {
+        let Some((newest, earlier)) = self.processes.split_last_mut() else { return };
+        let version = newest.get_status().applied_version;
+        let Some(process) = earlier.iter_mut().find(|it| it.index % 2 == 1) else { return };
+        if self.upgrade.is_some()
+            || process.directory.get_map_version() > version
+            || !environment.draw_bool(0.3)
+        {
+            return;
+        }
+        let (worker_index, mut batch) = (environment.draw_index(process.workers.len()), Vec::new());
+        let worker = &mut process.workers[worker_index];
+        worker.start_turn(environment);
+        worker.close_aborted_clients(environment);
+        worker.core.queue_pending_actions();
+        worker.run_actions(environment);
+        let selection = worker.core.select_quic_batch(environment.draw_index(32));
+        worker.run_actions(environment);
+        worker.core.take_batch(selection, |service, backend, keys| {
+            let Some(service) = newest.directory.get_service(service.id) else { return false };
+            batch.push((
+                export_tunnel(backend, keys, worker_index, &worker.links, &worker.legs),
+                service,
+            ));
+            keys.clients.iter().for_each(|key| _ = worker.legs.remove(key));
+            true
+        });
+        worker.run_actions(environment);
+        for (export, service) in batch {
+            newest.add_tunnel(export, &service, environment);
+        }
     }
 
     pub(super) fn advance_upgrade(&mut self, environment: &mut Environment) {
@@ -169,9 +201,10 @@ impl Gateway {
                 );
                 environment.print_trace(&self.name, ("upgrade ended", is_released));
                 environment.count_event(if is_released { "upgrades" } else { "failed upgrades" });
-                previous.workers.iter_mut().for_each(|worker| {
-                    worker.end_freeze(is_released, upgrade.includes_quic, environment)
-                });
+                previous
+                    .workers
+                    .iter_mut()
+                    .for_each(|worker| worker.end_freeze(is_released, environment));
                 self.upgrade = None;
             }
         }
@@ -208,9 +241,6 @@ impl Upgrade {
             }
             SuccessorAction::WaitForWorkers => {}
             _ if self.is_shut_down => self.successor = None,
-            SuccessorAction::SendPrepared if self.includes_quic => {
-                self.replies.push_back(Reply::PreparedForQuic)
-            }
             SuccessorAction::SendPrepared => self.replies.push_back(Reply::Prepared),
             SuccessorAction::SendCommit => {
                 self.replies.push_back(Reply::Commit);
@@ -235,9 +265,7 @@ impl Upgrade {
         } else if let Some(index) = self.pending_workers.pop() {
             let exports =
                 process.workers[index].export_tunnels(&mut self.flow_exports, environment);
-            self.exports.extend(
-                exports.into_iter().filter(|it| self.includes_quic || !it.is_quic).map(Some),
-            );
+            self.exports.extend(exports.into_iter().map(Some));
             PredecessorInput::WorkerExported
         } else if let Some(reply) = self.replies.pop_front() {
             PredecessorInput::Reply(reply)
@@ -268,7 +296,6 @@ impl Worker {
         if self.core.is_separating_links() {
             environment.count_event("exports during a separation of links");
         }
-        self.close_aborted_clients(environment);
         self.core.prepare_export();
         self.run_actions(environment);
         self.flows.close_ended_streams(&mut self.core);
@@ -294,15 +321,10 @@ impl Worker {
         });
     }
 
-    fn end_freeze(
-        &mut self,
-        is_released: bool,
-        includes_quic: bool,
-        environment: &mut Environment,
-    ) {
+    fn end_freeze(&mut self, is_released: bool, environment: &mut Environment) {
         self.is_frozen = false;
         if is_released {
-            let keys = self.core.release_backends(!includes_quic);
+            let keys = self.core.release_backends();
             keys.links.iter().for_each(|key| _ = self.links.remove(key));
             keys.clients.iter().for_each(|key| _ = self.legs.remove(key));
             self.flows.release_flows();
@@ -314,6 +336,19 @@ impl Worker {
 }
 
 impl Process {
+    /// Imports a tunnel without links into a running worker.
+    pub(super) fn add_tunnel(
+        &mut self,
+        export: Export,
+        service: &Arc<Service>,
+        environment: &mut Environment,
+    ) {
+        let index = service.assign_worker().worker_index;
+        self.import_tunnel(index, export, Some(service.clone()), environment);
+        self.workers[index].core.refresh_imported_backends(service);
+        self.workers[index].run_actions(environment);
+    }
+
     /// Without `service`, the map must have it.
     pub(super) fn import_tunnel(
         &mut self,

@@ -153,13 +153,13 @@ impl Fixture {
         let (mut links, mut clients) = (BTreeMap::new(), Vec::new());
         self.core.prepare_export();
         self.run_actions();
-        for (state, keys) in self.core.export_backends().filter(|(state, _)| !state.is_quic) {
+        for (state, keys) in self.core.export_backends() {
             let imported = successor.import_backend(service, state, |key| key).unwrap();
             let pairs = imported.links.iter().zip(&keys.links);
             links.extend(pairs.map(|((new_key, _), old_key)| (*new_key, self.links[old_key])));
             clients.extend(imported.clients);
         }
-        self.core.release_backends(true);
+        self.core.release_backends();
         (self.links, self.events) = (links, BTreeMap::new());
         (clients, std::mem::replace(&mut self.core, successor))
     }

@@ -12,7 +12,6 @@ use tokio::sync::watch;
 
 use super::{Lifecycle, Session};
 use crate::{
-    quic,
     tickets::TicketKeyState,
     upgrade::messages::{ListenerState, MapState},
 };
@@ -22,9 +21,9 @@ use crate::{
 struct OfferExtensions {
     #[serde(default)]
     ticket_keys: Vec<TicketKeyState>,
-    /// The format in which the sender can export its QUIC connections.
+    /// QUIC connection IDs that do not name their process, each with the index of that process.
     #[serde(default)]
-    quic_format: String,
+    inherited_ids: Vec<(Vec<u8>, u8)>,
 }
 
 impl Session {
@@ -37,25 +36,27 @@ impl Session {
         let incarnation = self.get_incarnation().context("it is still registering")?;
         let version = self.data_path.directory.get_map_version();
         let view = serde_json::to_string(&self.services.borrow().build_snapshot())?;
+        let quic = &self.data_path.quic;
+        let inherited_ids = quic.relocations.export_inherited_ids(quic.process_index);
         let extensions = serde_json::to_string(&OfferExtensions {
             ticket_keys: self.ticketer.export_keys(),
-            quic_format: quic::TRANSFER_FORMAT.into(),
+            inherited_ids,
         })?;
         let snapshot_json = format!("{},{}", &view[..view.len() - 1], &extensions[1..]);
         let age = self.last_event_time.get().elapsed();
         Ok((MapState { version, age, snapshot_json }, incarnation))
     }
 
-    /// Applies a predecessor's map, and binds nothing. Returns whether this process can import its
-    /// QUIC connections.
+    /// Applies a predecessor's map, and binds nothing.
     pub(in crate::control) fn inherit_map(
         &self,
         map: &MapState,
         incarnation: Incarnation,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let view: GatewayView = serde_json::from_str(&map.snapshot_json)?;
         let extensions: OfferExtensions = serde_json::from_str(&map.snapshot_json)?;
         self.ticketer.import_keys(&extensions.ticket_keys);
+        self.data_path.quic.relocations.import_inherited_ids(&extensions.inherited_ids);
         self.apply_group(view.group.as_ref().context("the map has no group")?, incarnation)?;
         self.apply_delta(view, map.version, incarnation);
         // Each inherited tunnel has applied this version.
@@ -66,17 +67,13 @@ impl Session {
         self.registered_incarnation.set(Some(incarnation));
         self.is_registered.set(true);
         self.last_event_time.set(Instant::now() - map.age);
-        Ok(extensions.quic_format == quic::TRANSFER_FORMAT)
+        Ok(())
     }
 
-    pub(in crate::control) fn inherit_quic_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
+    /// Starts to accept from a predecessor's listeners.
+    pub(in crate::control) fn inherit_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
         let udp_listeners = self.listeners.borrow_mut().inherit_sockets(listeners);
         self.predecessors.udp_listeners.replace(udp_listeners);
-    }
-
-    /// Starts to accept from a predecessor's listeners. Those for QUIC must come first.
-    pub(in crate::control) fn inherit_tcp_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
-        self.listeners.borrow_mut().inherit_sockets(listeners);
         self.update_admission();
     }
 
@@ -91,7 +88,13 @@ impl Session {
         let heartbeat = self.build_heartbeat().unwrap_or_default();
         self.services.borrow_mut().confirm_heartbeat(Instant::now());
         let events = self.data_path.recorder.events.take_events().collect();
-        ProcessSummary { heartbeat, traffic: self.take_traffic(), events, can_finish_input: true }
+        ProcessSummary {
+            heartbeat,
+            traffic: self.take_traffic(),
+            events,
+            can_finish_input: true,
+            quic_format: crate::quic::TRANSFER_FORMAT.into(),
+        }
     }
 
     /// Follows the map under each registration that the successor makes. It never returns.

@@ -283,6 +283,7 @@ async fn dial_target(
         connection_count: (data_path.admission.count_clients()
             + data_path.outbound.count_all_legs() as usize)
             .saturating_sub(data_path.admission.count_quic_clients()),
+        quic_connection_count: data_path.admission.count_quic_clients(),
         buffer_bytes: budget.used(),
     };
     connection.sender.send_message(&hello).await?;

@@ -19,6 +19,7 @@ const MAX_QUEUED_PACKET_COUNT: usize = 16 << 10;
 /// The workers pass packets on for as long as this exists.
 pub(super) struct QuicPackets {
     resources: Arc<QuicResources>,
+    target: String,
     packets: Mutex<mpsc::Receiver<(Flow, Vec<u8>)>>,
 }
 
@@ -26,7 +27,7 @@ impl QuicPackets {
     pub(super) fn new(resources: Arc<QuicResources>, target: &str) -> Self {
         let (outbox, packets) = mpsc::channel(MAX_QUEUED_PACKET_COUNT);
         resources.relocations.set_target(target, outbox);
-        Self { resources, packets: packets.into() }
+        Self { resources, target: target.into(), packets: packets.into() }
     }
 
     /// Has the workers treat unknown connections as `router` treats those of TCP.
@@ -40,7 +41,7 @@ impl QuicPackets {
 
     /// Call it after an aborted batch's import, or after the target has activated a committed one.
     pub(super) fn release_batch(&self) {
-        self.resources.release_frozen_ids();
+        self.resources.release_frozen_ids(Some(&self.target));
     }
 
     /// Waits for the next packets, at most `max_count` of them.

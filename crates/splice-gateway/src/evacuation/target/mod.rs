@@ -190,6 +190,7 @@ async fn check_evacuation(
         count <= available_count,
         "it has {available_count} descriptors for {count} connections"
     );
+    data_path.quic.check_capacity(hello.quic_connection_count)?;
     let budget = &data_path.settings.tunnel.budget;
     let (available_bytes, bytes) =
         (budget.limit().saturating_sub(budget.used()), hello.buffer_bytes);
