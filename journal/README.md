@@ -90,6 +90,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Which QUIC library](quic-libraries.md)
 - [Routing QUIC packets to workers and gateways](quic-routing.md)
 - [QUIC input: delivery before the end, and limits on its cost](quic-input.md)
+- [Moving QUIC connections to another process](quic-transfer.md)
 - [Bounding QUIC memory](quic-memory.md)
 - [Patching quinn during the build](quinn-patches.md)
 - [Resets of QUIC clients on a lossy path](quic-resets.md)

@@ -88,13 +88,7 @@ services to set its p99: their tunnels have over 256 clients, and the prototype 
 
 ### QUIC, UDP flows and outbound connections
 
-A prototype patch of 425 lines exported quinn's connections: 100,481 moves lost no stream byte, at 10–27 µs to export and 34–61 µs to import 2.3 KB.
-quinn retransmitted `NEW_CONNECTION_ID` with the current `retire_prior_to`, which killed 90 of 400 lossy connections, so the patch clamps it.
-
-- A QUIC tunnel becomes a new `Record` without sockets. The worker's forgetting is its fence, once its send queue is empty. The upgrade gets the same record, and its long-lived predecessors go.
-- The ingress program passes all UDP to the TAP device. `Router` must then sort it by connection ID: buffered, local or target. Injecting the local packets costs a copy, so the map should
-  get keys for them, or QUIC should move first. The target needs a table of the source's connection IDs, until clients have taken new ones.
-- UDP flows and outbound connections have [an entry of their own](evacuation-of-flows-and-legs.md).
+[QUIC](quic-transfer.md), and [UDP flows and outbound connections](evacuation-of-flows-and-legs.md), have entries of their own.
 
 ### One shared address behind ECMP
 

@@ -8,7 +8,7 @@ export and 34–61 µs to import 2.3 KB. It had no part of the gateway in it.
 
 ## Decisions
 
-The alternatives were rejected by reasoning. None of them was built.
+These alternatives were rejected by reasoning, and not built.
 
 | question | chosen | rejected |
 |---|---|---|
@@ -17,12 +17,30 @@ The alternatives were rejected by reasoning. None of them was built.
 | Who routes packets in an evacuation? | The workers. The steering gives them every QUIC packet, and they look an unknown ID up in one table. | Sorting by ID at the TAP device misses the packets that are already in a socket or a mailbox at the export, and those of AF_XDP and of other gateways. Each would get a stateless reset, which is valid, because a group shares that key. |
 | Path to the target | The peer port, as Ethernet frames | The forwarding socket has a random port by default, which a firewall between gateways with their own addresses need not admit. |
 | Old IDs | The importer retires them with `retire_prior_to`, and keeps table entries until the client has confirmed. | Keeping them costs a hop between workers for each packet, and behind ECMP they would name a gateway that is powered off. |
-| Unfinished handshakes | They finish where they began. An upgrade then passes the connection on alone, and an evacuation moves it with its new tunnel. | rustls cannot export a handshake. Dropping it fails a client that has accepted the ServerHello. |
+| Unfinished handshakes | They finish where they began, and the connection then moves with its new tunnel. | rustls cannot export a handshake. Dropping it fails a client that has accepted the ServerHello. |
 | Congestion window | The window and the threshold move. | The prototype began a new slow start, which stalls a connection whose bytes in flight exceed the initial window. |
 
 **The replaced process can still keep its QUIC clients.** The plan was to delete that, and keep only the successor's half for upgrades from 0.4.0. But a rollback to
-0.4.0 needs the other half, and is tested. So does every later release that changes quinn's structs: the offer names the format, and a successor with another one simply does not
+0.4.0 needs the other half, and is tested. So does every later release that changes quinn's structs: a summary names the format, and a successor with another one simply does not
 ask for the connections. `quic.inherit_connections = false` selects the same path, which keeps it under test without an old binary.
+
+## When an upgrade moves them
+
+The first version exported QUIC tunnels inside the upgrade's freeze, beside those of TCP. It was exact, but it froze every client for the whole transfer, and a gateway
+with enough connections would have exceeded `timeouts.upgrade_ms`. It also needed a second record, for connections whose handshake ended after the commit.
+The second version leaves them in the replaced process at the commit, as before, and then moves a batch at a time. It costs a new link for each tunnel.
+
+Each row is one run of `workloads/gateway-upgrade.toml` with 5,000 raw QUIC clients, four workers and three upgrades, on a **debug build** with a load average of 100 to 190
+on 32 vCPUs. No run had a reset or a wrong byte.
+
+| design | freeze, ms | the old process exits after | QUIC stall p50 / p99, ms |
+|---|---|---|---|
+| They stay behind | 3 to 4 | its last client | 10 / 21 |
+| Inside the freeze | 527 to 627 | not recorded | 655 / 1,196 |
+| In batches | 4 to 7 | 1.9 to 2.3 s | 148 / 1,180, and 272 / 1,720 under `perf` |
+
+The same clients in `workloads/gateway-evacuation.toml` moved in 6.0 s (2,489) and 8.7 s (4,962), with a stall of 36 / 481 ms.
+These stalls only bound the product's. The top of the workers' profile was unoptimized SHA-256, of which an import needs about 35 HMACs for its keys and new IDs.
 
 ## Traps
 
@@ -32,11 +50,11 @@ ask for the connections. `quic.inherit_connections = false` selects the same pat
 | `reassembly_bytes` sums the capacities of allocations, which differ after an import. A copied sum would underflow. | The import computes it again, and counts each chunk as a copy. |
 | The keepalive interval comes from the configuration, and the idle timeout from the handshake. A successor with a longer `keepalive_ms` would let idle clients time out. | The connection carries its interval. |
 | Clients choose their first ID, so the importer may know it already. | The import then does not index it. |
-| A successor's workers replace their endpoint when the group's secret arrives, and get their listeners only at the commit. | They handle that message before an import, and the QUIC listeners are inherited before the first turn. |
+| After two upgrades, a silent client's IDs name neither the newest process nor the one that has its connection. | The offer lists the IDs that are not retired yet, with their process. |
 | Each batch of an evacuation made every backend leave its shared link, which only an upgrade needs. | A batch closes only its own channels. |
 
 ## What remains
 
-- A packet that follows the client's `Finished` may reach the replaced process just after it has passed that connection on. It is dropped, and the client retransmits its stream data.
-- A client that has answered nothing since one upgrade still has IDs of an exited process. If the next upgrade leaves it behind, as a rollback to 0.4.0 does, it is reset.
+- The clients of one tunnel stall together, as those of TCP do in an evacuation.
+- A client that has answered nothing since one upgrade still has IDs of an exited process. A rollback to 0.4.0, which does not read the list of such IDs, then resets it.
 - A packet that the source of an evacuation forwards loses its ECN mark.
