@@ -1,0 +1,1 @@
+"""Records traffic while random nodes fail, and checks the record. Start it with run.py."""
