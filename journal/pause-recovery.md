@@ -185,3 +185,6 @@ Steady clients first sent 200 bytes every 33 ms: 40 times with aioquic, and 180 
 | | 30 kB | 128–129 | 175–178 |
 
 So the price is one round trip, as designed.
+
+**A busy client that waits silently for a whole message's credit** sends the same packets as one that will change its address in the next pause. The first needs more credit
+than a congestion window holds, and the second less, so no rule serves both. A periodic release was rejected by calculation: at 1.3 kB/s, each leaves the client unprotected for 22 s.

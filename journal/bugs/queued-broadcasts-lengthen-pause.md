@@ -19,11 +19,28 @@ checkpoint's format is unchanged. The chains stay, because without them larger m
 
 These are single runs, or three for the range, of a debug build on a loaded machine.
 
-**Open.** The pause still grows with the backlogs' segments, of which each recipient has two for each chain of 16 KiB and for each
-skipped message. Segments are not copied ahead, which would need a new record.
+**Second fix.** The pause still grew with the backlogs' segments, of which each recipient has two for each chain of 16 KiB and for each
+skipped message. A `Segments` record now copies them ahead, in slices, and the target builds those backlogs before the pause. A copied segment is
+sealed, so the checkpoint needs only its backlog's remaining size and the later segments. Stream offsets would have identified the copied part too, but
+finding an offset in a chain visits each of its buffers.
 
-**Cost.** A restore makes one more hash table entry for each buffer.
+The first version let the target guess the chains from the first backlog that it got, as a checkpoint's restore does. If that client was one of a minority, every other
+backlog took a segment for each message, and the memory test's move aborted with 17.7 MB for a pool of 6.3. Listing each chain only from its first visited buffer still exceeded a full pool by 0.8%.
+The record now lists all of the source's links. A restore without
+such records, as from a replica's checkpoint, still guesses.
 
-**Tests.** `checkpoint_visits_a_chain_once_for_all_its_recipients` and
-`random_backlogs_stay_exact_through_copy_rounds_and_checkpoints`. `tests/known_bugs/scripts/queued_broadcasts_lengthen_pause.py` shows the
-remainder.
+| 500 clients, 8,000 broadcasts | pause before | after | without skipped clients, after |
+|---|---|---|---|
+| No replica | 42 ms | 6 to 9 ms | 3 to 4 ms |
+| A replica | 43 ms | 7 to 8 ms | 7 to 9 ms |
+
+These are one run before and two or three after, of a debug build at a load average above 100. They precede the list of links. The memory test's pause fell from
+46 to 95 ms in five runs, to 1 to 15 ms in fourteen.
+
+**What remains.** Two steps outside the pause still visit every segment without yielding: the source's first selection of buffers, and a replicated target's
+first checkpoint. So an active client's longest delay in those runs fell only from 75 to 49 ms, and with a replica from 129 to 69 ms, against about 20 ms without backlogs.
+
+**Cost.** A restore makes one more hash table entry for each buffer, and a backlog takes 16 more bytes.
+
+**Tests.** `checkpoint_visits_a_chain_once_for_all_its_recipients`, `checkpoint_omits_the_segments_that_were_copied_ahead`,
+`random_backlogs_stay_exact_through_copy_rounds_and_checkpoints` and `tests/test_queued_broadcasts.py`.

@@ -67,6 +67,27 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         self.received_buffers.read_buffers(input, &self.settings.budget.backlogs)
     }
 
+    /// Like [`Self::select_backlogs`], for [`Self::write_segments`].
+    pub fn select_segments(&mut self) -> usize {
+        let Phase::Holding(Some(handover)) = &mut self.phase else { return 0 };
+        let tunnels = self.tunnels.values().filter(|_| self.settings.budget.backlogs.used() > 0);
+        handover.sent_buffers.select_segments(tunnels.map(|owned| &owned.tunnel))
+    }
+
+    /// Appends the segments of some selected backlogs to `output`. Each output must reach the target's
+    /// [`Self::restore_segments`], in order with those of [`Self::write_backlogs`].
+    pub fn write_segments(&mut self, output: &mut Vec<u8>, limit_bytes: usize) {
+        if let Phase::Holding(Some(handover)) = &mut self.phase {
+            let find_tunnel = |id| self.tunnels.get(&id).map(|owned| &owned.tunnel);
+            handover.sent_buffers.write_segments(find_tunnel, output, limit_bytes);
+        }
+    }
+
+    /// Keeps one output of the source's [`Self::write_segments`] for the checkpoint.
+    pub fn restore_segments(&mut self, input: &[u8]) -> Result<(), CheckpointError> {
+        self.received_buffers.read_segments(input, &self.settings.budget.backlogs, self.now)
+    }
+
     /// Selects the long logs for [`Self::write_logs`], and returns the size of their frames that the
     /// target of the current move has no copy of.
     pub fn select_logs(&mut self) -> usize {
@@ -145,13 +166,18 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         if header.target != (self.generation, self.checkpoint_target.0, self.checkpoint_target.1) {
             return Err(CheckpointError::WrongTarget);
         }
-        let copies = std::mem::take(&mut self.received_buffers);
+        let mut copies = std::mem::take(&mut self.received_buffers);
         let mut logs = std::mem::take(&mut self.received_logs);
         let has_copied_logs = !logs.is_empty();
         for _ in 0..header.tunnel_count {
             let owner = take_decoded(&mut input)?;
-            let tunnel =
-                Tunnel::read_checkpoint(&mut input, &copies, &mut logs, &self.settings, self.now)?;
+            let tunnel = Tunnel::read_checkpoint(
+                &mut input,
+                &mut copies,
+                &mut logs,
+                &self.settings,
+                self.now,
+            )?;
             self.tunnels.insert(tunnel.id(), OwnedTunnel { tunnel, owner, link_id: None });
         }
         if has_copied_logs && take_decoded::<u64>(&mut input)? != self.sum_log_ends()

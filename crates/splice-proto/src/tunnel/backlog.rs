@@ -10,13 +10,14 @@ use std::{
     time::Instant,
 };
 
+use super::CheckpointError;
 use crate::{
     budget::{Pool, Reservation},
     frame::MAX_PAYLOAD_BYTES,
 };
 
 /// A growing queue has up to twice the capacity that it uses.
-const SEGMENT_COST: usize = 2 * size_of::<Segment>();
+pub(super) const SEGMENT_COST: usize = 2 * size_of::<Segment>();
 
 /// A buffer keeps its successors alive, so a chain takes at most this much memory.
 const MAX_CHAIN_BYTES: usize = 16 << 10;
@@ -69,7 +70,7 @@ impl Buffer {
     }
 
     /// Returns the memory of the chain up to and including this buffer.
-    fn get_end_offset(&self) -> usize {
+    pub fn get_end_offset(&self) -> usize {
         self.chain_offset.load(Ordering::Relaxed) + self.reservation.size()
     }
 
@@ -105,6 +106,9 @@ pub(super) struct Backlog {
     size: usize,
     /// Bytes pushed since the last checkpoint for a replica. Some may have left again.
     pushed_bytes: Cell<usize>,
+    /// The bytes and the segments pushed since [`Self::seal_segments`]. Some may have left again.
+    unsealed_bytes: Cell<usize>,
+    unsealed_segment_count: Cell<usize>,
     /// When the backlog began, or last passed bytes to the log.
     last_progress: Instant,
 }
@@ -112,8 +116,16 @@ pub(super) struct Backlog {
 impl Backlog {
     pub fn new(pool: &Pool, now: Instant) -> Box<Self> {
         let reservation = pool.create_reservation();
-        let (segments, pushed_bytes) = Default::default();
-        Box::new(Self { segments, reservation, size: 0, pushed_bytes, last_progress: now })
+        let (segments, pushed_bytes, unsealed_bytes, unsealed_segment_count) = Default::default();
+        Box::new(Self {
+            segments,
+            reservation,
+            size: 0,
+            pushed_bytes,
+            unsealed_bytes,
+            unsealed_segment_count,
+            last_progress: now,
+        })
     }
 
     pub fn size(&self) -> usize {
@@ -127,7 +139,9 @@ impl Backlog {
     }
 
     pub fn push_bytes(&mut self, bytes: &[u8], pool: &Pool) {
-        let last = self.segments.back_mut().and_then(|last| Arc::get_mut(&mut last.buffer));
+        let is_extensible = self.has_unsealed_end();
+        let last = self.segments.back_mut().filter(|_| is_extensible);
+        let last = last.and_then(|last| Arc::get_mut(&mut last.buffer));
         match last.filter(|buffer| buffer.bytes.len() + bytes.len() <= MAX_PAYLOAD_BYTES) {
             Some(buffer) => {
                 buffer.append_bytes(bytes);
@@ -141,10 +155,12 @@ impl Backlog {
         self.record_pushed_bytes(buffer.bytes.len() - start_index);
         let next = self.get_last_buffer().and_then(|last| last.next.get());
         let is_linked = start_index == 0 && next.is_some_and(|next| Arc::ptr_eq(next, &buffer));
-        match self.segments.back_mut().filter(|last| is_linked && last.is_linked) {
+        let is_extensible = is_linked && self.has_unsealed_end();
+        match self.segments.back_mut().filter(|last| is_extensible && last.is_linked) {
             Some(last) => last.buffer = buffer,
             None => {
                 self.reservation.grow(SEGMENT_COST);
+                *self.unsealed_segment_count.get_mut() += 1;
                 let start_index = start_index.try_into().expect("a message is below 4 GiB");
                 self.segments.push_back(Segment { buffer, start_index, is_linked });
             }
@@ -168,12 +184,14 @@ impl Backlog {
         self.segments.back().map(|last| &last.buffer)
     }
 
-    /// Gives up the last buffer, which must have no predecessor, and returns its start index.
+    /// Gives up the last buffer, which must have no predecessor and be unsealed, and returns its start index.
     pub fn pop_buffer(&mut self) -> Option<usize> {
         let Segment { buffer, start_index, .. } = self.segments.pop_back()?;
         let byte_count = buffer.bytes.len() - start_index as usize;
         self.size -= byte_count;
         *self.pushed_bytes.get_mut() -= byte_count;
+        *self.unsealed_bytes.get_mut() -= byte_count;
+        *self.unsealed_segment_count.get_mut() -= 1;
         self.reservation.shrink(SEGMENT_COST);
         Some(start_index as usize)
     }
@@ -181,6 +199,7 @@ impl Backlog {
     pub fn record_pushed_bytes(&mut self, byte_count: usize) {
         self.size += byte_count;
         *self.pushed_bytes.get_mut() += byte_count;
+        *self.unsealed_bytes.get_mut() += byte_count;
     }
 
     /// Returns how many bytes at the end were pushed since [`Self::mark_copied`].
@@ -190,6 +209,48 @@ impl Backlog {
 
     pub fn mark_copied(&self) {
         self.pushed_bytes.set(0);
+    }
+
+    /// Records that a move's target has a copy of every segment. Later bytes go to new segments.
+    pub fn seal_segments(&self) {
+        self.unsealed_bytes.set(0);
+        self.unsealed_segment_count.set(0);
+    }
+
+    /// Returns how many bytes at the start were pushed before [`Self::seal_segments`].
+    pub fn count_sealed_bytes(&self) -> usize {
+        self.size.saturating_sub(self.unsealed_bytes.get())
+    }
+
+    /// Returns whether the last segment may still change.
+    pub fn has_unsealed_end(&self) -> bool {
+        self.unsealed_segment_count.get() > 0
+    }
+
+    /// Iterates over all segments or, if the target `has_copy` of some sealed bytes, over the others.
+    pub fn iter_uncopied_spans(
+        &self,
+        has_copy: bool,
+    ) -> impl ExactSizeIterator<Item = ChainSpan<'_>> {
+        let len = self.segments.len();
+        let start_index = if has_copy { len - self.unsealed_segment_count.get() } else { 0 };
+        (start_index..len).map(|index| self.get_span(index))
+    }
+
+    /// Returns the last `size` bytes of a copy, whose original has passed the others on.
+    pub fn keep_tail(
+        backlog: Option<Box<Self>>,
+        size: usize,
+        now: Instant,
+    ) -> Result<Option<Box<Self>>, CheckpointError> {
+        if size == 0 {
+            return Ok(None);
+        }
+        let mut backlog = backlog.filter(|it| it.size >= size).ok_or(CheckpointError::Malformed)?;
+        while backlog.size > size {
+            backlog.advance(backlog.front().len().min(backlog.size - size), now);
+        }
+        Ok(Some(backlog))
     }
 
     /// Iterates over the last `byte_count` bytes, as buffers with the index of the first such byte.

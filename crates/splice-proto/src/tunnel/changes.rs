@@ -3,8 +3,8 @@
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    CheckpointError, ReceivedBuffers, SentBuffers, Tunnel, checkpoint::Header, log::Log,
-    stream::Stream, take_decoded,
+    CheckpointError, ReceivedBuffers, SentBuffers, Tunnel, backlog::Backlog, checkpoint::Header,
+    log::Log, stream::Stream, take_decoded,
 };
 use crate::{frame::append_encoded, id::StreamId, version::DEFAULT_WIRE_VERSION};
 
@@ -98,15 +98,7 @@ impl<T: DeserializeOwned> Tunnel<T> {
         for (id, change) in changes {
             let backlog = self.streams.remove(&id).and_then(|stream| stream.backlog);
             let Some((mut stream, kept_bytes)) = change else { continue };
-            if kept_bytes > 0 {
-                let backlog = backlog.filter(|backlog| backlog.size() >= kept_bytes);
-                let mut backlog = backlog.ok_or(CheckpointError::Malformed)?;
-                while backlog.size() > kept_bytes {
-                    let byte_count = backlog.front().len().min(backlog.size() - kept_bytes);
-                    backlog.advance(byte_count, self.writer.now);
-                }
-                stream.backlog = Some(backlog);
-            }
+            stream.backlog = Backlog::keep_tail(backlog, kept_bytes, self.writer.now)?;
             self.streams.insert(id, stream);
         }
         self.extend_backlogs(&backlog_buffers, backlog_runs, &ReceivedBuffers::default())

@@ -1,6 +1,6 @@
 //! Encodes and restores one end of a tunnel: an instance's in a move, a gateway's in an upgrade.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Instant};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -9,9 +9,9 @@ use serde_bytes::Bytes;
 use super::{
     ReceivedBuffers, ReceivedLogs, SentBuffers, SentLogs, Side, Tunnel,
     backlog::{Backlog, Buffer, ChainSpan},
-    buffer_runs::BufferRuns,
+    copied_segments::KeptSizes,
     log::Log,
-    send::MIN_SHARED_BYTES,
+    segment_runs::{RunDecoder, SegmentRun, encode_runs},
     stream::Stream,
     writer::Writer,
 };
@@ -58,15 +58,6 @@ pub(super) struct Header<'a> {
     pub wire_version: u32,
 }
 
-/// Consecutive segments of one backlog. A stream's queued broadcasts usually form a few runs.
-#[derive(Serialize, Deserialize)]
-pub(super) struct SegmentRun {
-    stream: StreamId,
-    buffer_indexes: Range<usize>,
-    /// The first unsent byte of the first buffer.
-    start_index: usize,
-}
-
 impl<T: Serialize> Tunnel<T> {
     pub(crate) fn write_checkpoint(
         &self,
@@ -75,20 +66,30 @@ impl<T: Serialize> Tunnel<T> {
         output: &mut Vec<u8>,
     ) {
         append_encoded(&(self.build_header(copies, logs), &*self.streams), output);
+        if let Some(kept_sizes) = copies.segments.list_kept_sizes(self) {
+            append_encoded(&kept_sizes, output);
+        }
     }
 }
 
 impl<T: DeserializeOwned> Tunnel<T> {
     pub(crate) fn read_checkpoint(
         input: &mut &[u8],
-        copies: &ReceivedBuffers,
+        copies: &mut ReceivedBuffers,
         logs: &mut ReceivedLogs,
         settings: &Arc<Settings>,
         now: Instant,
     ) -> Result<Self, CheckpointError> {
         let header: Header = take_decoded(input)?;
         let copied_log = logs.take_log(header.id, header.log_start)?;
-        Self::restore_state(header, take_decoded(input)?, copies, copied_log, settings, now)
+        let mut streams: FxHashMap<StreamId, Stream<T>> = take_decoded(input)?;
+        if let Some(mut backlogs) = copies.backlogs.remove(&header.id) {
+            for (id, size) in take_decoded::<KeptSizes>(input)? {
+                let stream = streams.get_mut(&id).ok_or(CheckpointError::Malformed)?;
+                stream.backlog = Backlog::keep_tail(backlogs.remove(&id), size, now)?;
+            }
+        }
+        Self::restore_state(header, streams, copies, copied_log, settings, now)
     }
 }
 
@@ -114,9 +115,7 @@ impl<T> Tunnel<T> {
     }
 
     fn build_header(&self, copies: &SentBuffers, logs: &SentLogs) -> Header<'_> {
-        let backlogs = self.streams.iter().filter_map(|(id, stream)| {
-            Some((*id, stream.backlog.as_ref()?.iter_tail_spans(stream.backlog_bytes())))
-        });
+        let backlogs = copies.segments.iter_uncopied_spans(self);
         self.build_partial_header(copies, logs.get_uncopied_position(self), backlogs)
     }
 
@@ -143,35 +142,14 @@ impl<T> Tunnel<T> {
             overflowed: self.overflowed.clone(),
             wire_version: self.wire_version,
         };
-        let mut buffer_runs = BufferRuns::default();
-        for (id, mut spans) in backlogs {
-            let mut rest = None;
-            while let Some(span) = rest.or_else(|| spans.next()) {
-                let ChainSpan { first: buffer, mut start_index, .. } = span;
-                let buffer_indexes;
-                (buffer_indexes, rest) = buffer_runs.split_span(span, || {
-                    copies.find_index(buffer).unwrap_or_else(|| {
-                        let is_shared = Arc::strong_count(buffer) > 1;
-                        let omitted_bytes =
-                            if is_shared { 0 } else { std::mem::take(&mut start_index) };
-                        header.backlog_buffers.push(Bytes::new(&buffer.bytes[omitted_bytes..]));
-                        copies.count() + header.backlog_buffers.len() - 1
-                    })
-                });
-                match header.backlog_runs.last_mut().filter(|run| run.stream == id) {
-                    Some(run)
-                        if run.buffer_indexes.end == buffer_indexes.start && start_index == 0 =>
-                    {
-                        run.buffer_indexes.end = buffer_indexes.end;
-                    }
-                    _ => header.backlog_runs.push(SegmentRun {
-                        stream: id,
-                        buffer_indexes,
-                        start_index,
-                    }),
-                }
-            }
-        }
+        header.backlog_runs = encode_runs(backlogs, |buffer, start_index| {
+            copies.find_index(buffer).unwrap_or_else(|| {
+                let is_shared = Arc::strong_count(buffer) > 1;
+                let omitted_bytes = if is_shared { 0 } else { std::mem::take(start_index) };
+                header.backlog_buffers.push(Bytes::new(&buffer.bytes[omitted_bytes..]));
+                copies.count() + header.backlog_buffers.len() - 1
+            })
+        });
         header
     }
 
@@ -184,7 +162,7 @@ impl<T> Tunnel<T> {
         now: Instant,
     ) -> Result<Self, CheckpointError> {
         if header.log_start.max(header.received).max(header.next_local_stream) > u64::MAX / 2
-            || header.copied_buffer_count != copies.0.len()
+            || header.copied_buffer_count != copies.buffers.len()
         {
             return Err(CheckpointError::Malformed);
         }
@@ -223,34 +201,10 @@ impl<T> Tunnel<T> {
     ) -> Result<(), CheckpointError> {
         let (pool, now) = (&self.settings.budget.backlogs, self.writer.now);
         let buffers: Vec<_> = buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
-        let get_buffer =
-            |index: usize| copies.0.get(index).or_else(|| buffers.get(index - copies.0.len()));
-        let mut buffer_runs = BufferRuns::default();
-        for SegmentRun { stream, mut buffer_indexes, mut start_index } in runs {
-            let stream = self.streams.get_mut(&stream).ok_or(CheckpointError::Malformed)?;
-            let is_single = buffer_indexes.len() == 1;
-            while let Some(index) = buffer_indexes.next() {
-                let buffer = get_buffer(index)
-                    .filter(|buffer| start_index < buffer.bytes.len())
-                    .ok_or(CheckpointError::Malformed)?;
-                let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, now));
-                let start_index = std::mem::take(&mut start_index);
-                // A replica gets a growing buffer in many small pieces.
-                if is_single && buffer.bytes.len() < MIN_SHARED_BYTES && index >= copies.0.len() {
-                    backlog.push_bytes(&buffer.bytes[start_index..], pool);
-                } else {
-                    backlog.get_last_buffer().inspect(|last| last.link_successor(buffer));
-                    backlog.push_buffer(Arc::clone(buffer), start_index);
-                    // An earlier backlog has linked and validated the buffers that this skips.
-                    let end_index = buffer_runs.find_run_end(buffer, index);
-                    let last_index = end_index.min(buffer_indexes.end - 1);
-                    if get_buffer(last_index)
-                        .is_some_and(|last| backlog.extend_chain(last, last_index - index))
-                    {
-                        buffer_indexes.start = last_index + 1;
-                    }
-                }
-            }
+        let mut decoder = RunDecoder::new(&copies.buffers, &buffers, pool);
+        for run in runs {
+            let stream = self.streams.get_mut(&run.stream).ok_or(CheckpointError::Malformed)?;
+            decoder.push_run(run, stream.backlog.get_or_insert_with(|| Backlog::new(pool, now)))?;
         }
         Ok(())
     }

@@ -8,9 +8,11 @@ mod checkpoint;
 mod connection;
 mod copied;
 mod copied_logs;
+mod copied_segments;
 mod drain;
 mod log;
 mod receive;
+mod segment_runs;
 mod send;
 mod stream;
 #[cfg(test)]

@@ -269,7 +269,10 @@ impl<T> Tunnel<T> {
             let Segment { buffer, start_index, .. } = backlog.segments.back()?;
             // A replica that has the buffer would get all of it again.
             let is_new = backlog.count_new_bytes() >= buffer.bytes.len() - *start_index as usize;
-            (is_new && backlog.size() + data.len() <= self.settings.max_backlog).then_some(buffer)
+            (is_new
+                && backlog.has_unsealed_end()
+                && backlog.size() + data.len() <= self.settings.max_backlog)
+                .then_some(buffer)
         };
         let last = get_last_buffer(recipients.first()?)?;
         let has_duplicates = || {

@@ -207,6 +207,28 @@ fn checkpoint_visits_a_chain_once_for_all_its_recipients() {
 }
 
 #[test]
+fn checkpoint_omits_the_segments_that_were_copied_ahead() {
+    const IDS: std::ops::Range<u64> = 10..110;
+    let mut tunnel = create_tunnel_without_credit(IDS);
+    for sender in IDS.cycle().take(5000) {
+        tunnel.broadcast_data(IDS.filter(|&id| id != sender).map(StreamId), &[0; 10]);
+    }
+    let mut sent = SentBuffers::default();
+    sent.select_buffers(&tunnel);
+    sent.write_buffers(&mut Vec::new(), usize::MAX);
+    let measure_checkpoint = |sent: &SentBuffers| {
+        let mut checkpoint = Vec::new();
+        tunnel.write_checkpoint(sent, &SentLogs::default(), &mut checkpoint);
+        checkpoint.len()
+    };
+    assert!(measure_checkpoint(&sent) > 200 * IDS.count());
+    assert!(sent.select_segments([&tunnel].into_iter()) > 0);
+    sent.write_segments(|_| Some(&tunnel), &mut Vec::new(), usize::MAX);
+    assert_eq!(sent.select_segments([&tunnel].into_iter()), 0);
+    assert!(measure_checkpoint(&sent) < 50 * IDS.count());
+}
+
+#[test]
 fn random_backlogs_stay_exact_through_copy_rounds_and_checkpoints() {
     const IDS: std::ops::Range<u64> = 10..22;
     for seed in 0..100_u64 {
@@ -231,6 +253,18 @@ fn random_backlogs_stay_exact_through_copy_rounds_and_checkpoints() {
                         sent.write_buffers(&mut record, draw_index(20_000));
                         received.read_buffers(&record, &settings.budget.backlogs).unwrap();
                     }
+                    1 if seed % 3 > 0 => {
+                        sent.select_segments([&tunnel].into_iter());
+                        let mut record = Vec::new();
+                        sent.write_segments(|_| Some(&tunnel), &mut record, draw_index(20_000));
+                        if !record.is_empty() {
+                            received
+                                .read_segments(&record, &settings.budget.backlogs, now)
+                                .unwrap();
+                        }
+                    }
+                    // The move aborts, and the next one starts without copies.
+                    2 if draw_index(10) == 0 => (sent, received) = Default::default(),
                     0..3 => {
                         tunnel.send_data(StreamId(id), &message).unwrap();
                         outputs[id as usize].extend(&message);
@@ -255,9 +289,14 @@ fn random_backlogs_stay_exact_through_copy_rounds_and_checkpoints() {
             }
             let (mut checkpoint, mut logs) = (Vec::new(), ReceivedLogs::default());
             tunnel.write_checkpoint(&sent, &SentLogs::default(), &mut checkpoint);
-            tunnel =
-                Tunnel::read_checkpoint(&mut &checkpoint[..], &received, &mut logs, &settings, now)
-                    .unwrap();
+            tunnel = Tunnel::read_checkpoint(
+                &mut &checkpoint[..],
+                &mut received,
+                &mut logs,
+                &settings,
+                now,
+            )
+            .unwrap();
             for id in IDS {
                 let stream = tunnel.streams.get(&StreamId(id)).unwrap();
                 assert_eq!(stream.backlog_bytes(), outputs[id as usize].len(), "seed {seed}");
@@ -267,4 +306,33 @@ fn random_backlogs_stay_exact_through_copy_rounds_and_checkpoints() {
             }
         }
     }
+}
+
+#[test]
+fn copied_segments_take_no_more_memory_than_their_originals() {
+    const IDS: std::ops::Range<u64> = 10..410;
+    let mut tunnel = create_tunnel_without_credit(IDS);
+    // The streams that are copied first are a minority, which every second broadcast treats apart.
+    let ids = Vec::from_iter(tunnel.streams.keys().copied().filter(|id| IDS.contains(&id.0)));
+    for index in 0..2000 {
+        for ids in <[_; 2]>::from(ids.split_at(ids.len() - index % 2 * 50)) {
+            tunnel.broadcast_data(ids.iter().copied(), &[0; 256]);
+        }
+    }
+    let (mut sent, mut received) = (SentBuffers::default(), ReceivedBuffers::default());
+    let (pool, mut record) = (Budget::for_instance(256 << 20).backlogs, Vec::new());
+    sent.select_buffers(&tunnel);
+    sent.write_buffers(&mut record, usize::MAX);
+    received.read_buffers(&record, &pool).unwrap();
+    sent.select_segments([&tunnel].into_iter());
+    loop {
+        let mut record = Vec::new();
+        sent.write_segments(|_| Some(&tunnel), &mut record, 256 << 10);
+        if record.is_empty() {
+            break;
+        }
+        received.read_segments(&record, &pool, tunnel.writer.now).unwrap();
+    }
+    let (used_bytes, source_bytes) = (pool.used(), tunnel.settings.budget.backlogs.used());
+    assert!(used_bytes <= source_bytes, "{used_bytes} bytes for {source_bytes}");
 }
