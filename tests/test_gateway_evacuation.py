@@ -14,6 +14,8 @@ from pathlib import Path
 import pytest
 
 from cluster import PREVIOUS_BINARY, Node, is_process_running, wait_until
+from databases import DATABASE_IP
+from forwarded_server import EvaluatingClient, build_evaluating_command
 from gateway_evacuation import (
     REPLY_TIMEOUT_S,
     EvacuationLab,
@@ -24,7 +26,9 @@ from gateway_evacuation import (
 )
 from gateway_upgrade import create_upgrader
 from ledger_clients import Ledger, ReplyChecker, open_channel
+from outbound_support import Destination, create_server
 from sidecar_commands import build_python_command, wrap_in_sidecar
+from udp_clients import ReroutedPlayer, run_players
 
 NO_CAPABILITIES = ["setpriv", "--bounding-set=-all"]
 
@@ -122,6 +126,16 @@ def run_stalled_client(ledger: Ledger, ip: str) -> Iterator[None]:
     assert (len(replies), last_line) == (request_count, b"end %d" % request_count)
 
 
+@contextlib.contextmanager
+def run_outbound_connection(machines: EvacuationLab) -> Iterator[None]:
+    address = create_server(machines.lab, "outbound", build_evaluating_command())
+    with Destination(DATABASE_IP) as destination, EvaluatingClient(address) as client:
+        peer = destination.open_connection(client)
+        with repeat_in_thread(lambda: destination.exchange_bytes(client, peer), 0.05):
+            yield
+        destination.exchange_bytes(client, peer)
+
+
 def count_received_resets() -> int:
     """Count the connections of this namespace that a reset or a timeout has ended."""
     lines = Path("/proc/thread-self/net/snmp").read_text().splitlines()
@@ -165,13 +179,18 @@ def test_runbook_patches_every_gateway_and_host_without_a_reset(tmp_path: Path) 
             await asyncio.to_thread(patch_machines)
         assert load.reset_ports == other.reset_ports == set()
 
-    with run_evacuation_lab(tmp_path, "--gateways=3", "--hosts=3") as machines:
+    with run_evacuation_lab(
+        tmp_path, "--gateways=3", "--hosts=3", "--outbound-addresses"
+    ) as machines:
         lab, ledgers = machines.lab, machines.create_ledgers(3)
+        udp_port = lab.create_service("game", "udp")["udp"]
         first_ip, _, last_ip = public_ips = [gateway.public_ip for gateway in lab.gateways]
         with (
             run_openssl(ledgers[0], first_ip),
             run_curl(machines, first_ip),
             run_stalled_client(ledgers[0], first_ip),
+            run_players([(first_ip, udp_port), (last_ip, udp_port)], ReroutedPlayer),
+            run_outbound_connection(machines),
             repeat_in_thread(open_short_connection, 0.005),
         ):
             asyncio.run(run_scenario())

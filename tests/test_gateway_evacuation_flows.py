@@ -3,12 +3,15 @@ or repeated datagram."""
 
 import contextlib
 import os
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from cluster import LEDGER_COMMAND, wait_until
 from gateway_evacuation import EvacuationLab, repeat_in_thread, run_evacuation_lab
+from test_gateway_evacuation_faults import BATCH, Phase, intercept_helper
 from udp_clients import Player, ReroutedPlayer, run_players
 
 
@@ -43,6 +46,31 @@ def test_flows_continue_through_evacuations_and_moves(machines: EvacuationLab) -
                 source, target = target, source
         for player in newcomers:
             player.exchange()
+
+
+def test_abandoned_evacuation_loses_no_datagram(machines: EvacuationLab) -> None:
+    lab, (source, target) = machines.lab, machines.lab.gateways
+    address = source.public_ip, lab.create_service("game", "udp")["udp"]
+    with (
+        run_players([address] * 3, ReroutedPlayer),
+        intercept_helper(source, Phase(True, BATCH, 1), lambda: machines.kill_helper(target)),
+    ):
+        result = lab.run_command("gateway", "evacuate", source.name, check=False)
+    assert "the target has not taken a batch" in result.stderr
+
+
+def test_target_without_the_socket_of_a_port_is_a_blocker(machines: EvacuationLab) -> None:
+    lab, (source, target) = machines.lab, machines.lab.gateways
+    port = lab.allocate_port()
+    with lab.enter_namespace(target.name):
+        occupant = socket.socket(type=socket.SOCK_DGRAM)
+    with occupant, Player(source.public_ip, port) as player:
+        occupant.bind(("0.0.0.0", port))
+        listen = f"--listen=udp://0.0.0.0:{port}"
+        lab.run_command("service", "create", "game", listen, "--", *LEDGER_COMMAND, check=False)
+        wait_until(player.probe, "the first reply")
+        result = lab.run_command("gateway", "evacuate", source.name, check=False)
+        assert f"it has not bound UDP port {port}" in result.stderr
 
 
 def test_ended_flow_never_reaches_the_next_owner_of_its_port(machines: EvacuationLab) -> None:

@@ -12,6 +12,7 @@ import pytest
 from cluster import Node, wait_until
 from databases import (
     DATABASE_CLIENTS,
+    DATABASE_IP,
     commit_transaction,
     query_postgres,
     run_databases,
@@ -20,15 +21,13 @@ from databases import (
 from forwarded_server import EvaluatingClient, build_evaluating_command
 from gateway_evacuation import EvacuationLab, run_evacuation_lab
 from ledger_clients import Ledger
-from outbound_support import create_server, find_carrier
-from test_gateway_evacuation_faults import BATCH, PHASES, Round
+from outbound_support import Destination, create_server, find_carrier
+from test_gateway_evacuation_faults import BATCH, PHASES, Round, intercept_helper
 from udp_clients import Player, ReroutedPlayer, run_players
 
-pytestmark = [
-    pytest.mark.full_matrix,
-    pytest.mark.parametrize("side", ["source", "target"]),
-    pytest.mark.parametrize("fault", ["kill", "kill helper", "pause", "cut off"]),
-]
+pytestmark = pytest.mark.full_matrix
+each_fault = pytest.mark.parametrize("fault", ["kill", "kill helper", "pause", "cut off"])
+each_side = pytest.mark.parametrize("side", ["source", "target"])
 
 NAME = "server"
 UNCOMMITTED_PHASES = "exported", "staged"
@@ -63,6 +62,8 @@ def is_batch_lost(fault: str, side: str, phase_name: str) -> bool:
     return fault == "kill" and side == owner
 
 
+@each_side
+@each_fault
 def test_promises_hold_during_an_evacuation_of_udp_flows(
     tmp_path: Path, fault: str, side: str
 ) -> None:
@@ -97,6 +98,8 @@ def test_promises_hold_during_an_evacuation_of_udp_flows(
             source, target = target, source
 
 
+@each_side
+@each_fault
 def test_promises_hold_during_an_evacuation_of_outbound_connections(
     tmp_path: Path, fault: str, side: str
 ) -> None:
@@ -121,6 +124,37 @@ def test_promises_hold_during_an_evacuation_of_outbound_connections(
                 wait_for_progress(client)
                 if phase_name == "address removed":
                     commit_transaction(client)
+
+
+@pytest.mark.parametrize("phase_name", ["exported", "staged", "committed"])
+def test_promises_hold_during_a_takeover_of_a_session_between_two_gateways(
+    tmp_path: Path, phase_name: str
+) -> None:
+    """Both gateways confirm the fence while neither runs the session, which must still be reset."""
+
+    def replace_holder() -> None:
+        holder = lab.get_holder(NAME)
+        os.kill(holder["pid"], signal.SIGKILL)
+        lab.wait_for_new_holder(NAME, holder)
+
+    options = "--hosts=2", "--outbound-addresses"
+    with run_evacuation_lab(tmp_path, *options) as machines, Destination(DATABASE_IP) as database:
+        lab, phase = machines.lab, FIRST_BATCH_PHASES[phase_name]
+        _, port = create_server(lab, NAME, build_evaluating_command())
+        with EvaluatingClient((lab.gateways[0].public_ip, port)) as client:
+            peer = database.open_connection(client)
+        source = find_carrier(lab, NAME)
+        target = next(it for it in lab.gateways if it is not source)
+        with intercept_helper(source if phase.is_source else target, phase, replace_holder):
+            lab.run_command("gateway", "evacuate", source.name, check=False)
+        # Far shorter than `timeouts.tunnel_ms`, after which the leg would end anyway.
+        peer.settimeout(10)
+        with pytest.raises(ConnectionResetError):
+            peer.recv(1)
+        fenced = 'outbound_closes_total{reason="fenced"}'
+        wait_until(
+            lambda: sum(it.read_gateway_metric(fenced) for it in lab.gateways) == 1, "a fence"
+        )
 
 
 def restart_clients(client: EvaluatingClient) -> None:

@@ -93,6 +93,11 @@ impl Steering {
         Ok(())
     }
 
+    /// Leaves the packets for `ip` to the kernel again. It needs no capability.
+    pub fn release_address(&self, ip: IpAddr) -> io::Result<()> {
+        syscalls::update_set(self.keys.as_fd(), &encode_address_key(ip), false)
+    }
+
     /// Extends [`Self::attach_interface`] to a second interface, which has the packets of `networks`.
     pub fn attach_second_interface(&mut self, interface: &str, networks: &[IpNet]) -> Result<()> {
         let (index, keys) = (find_interface(interface)?, self.keys.as_fd());

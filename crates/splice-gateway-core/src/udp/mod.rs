@@ -114,6 +114,11 @@ impl FlowResources {
         self.flows.get_count()
     }
 
+    /// Returns the public addresses that have flows.
+    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+        self.owner_counts.lock().keys().map(|&(port, ip)| SocketAddr::new(ip, port)).collect()
+    }
+
     /// Returns whether the socket at `address` receives for any flow. It must then stay open even
     /// without a listen URL, because a closed socket would make those clients seem silent.
     pub fn has_flows(&self, address: SocketAddr) -> bool {

@@ -2,17 +2,40 @@
 
 use std::{collections::BTreeSet, net::IpAddr, sync::Arc, time::Instant};
 
-use anyhow::Result;
-use splice_gateway_core::Service;
+use anyhow::{Result, ensure};
+use splice_gateway_core::{Service, udp::select_worker};
 use splice_proto::settings::Settings;
 
 use super::{
-    messages::Record,
-    worker::{Batch, Entry, log_export_error},
+    messages::{Hello, Record},
+    worker::{Batch, Entry, log_export_error, run_task},
 };
 use crate::{
-    descriptors::ImportedDescriptors, udp::Diversion, upgrade::messages::FlowExport, worker::Worker,
+    data_path::DataPath, descriptors::ImportedDescriptors, udp::Diversion,
+    upgrade::messages::FlowExport, worker::Worker,
 };
+
+/// Fails unless this gateway has space and a socket for the flows of a source.
+pub(super) async fn check_flows(hello: &Hello, data_path: &DataPath) -> Result<()> {
+    let (flows, count) = (&data_path.udp.flows, hello.udp_flow_count);
+    let available_count = data_path.config.udp.max_flows.saturating_sub(flows.count_flows());
+    ensure!(
+        count <= available_count,
+        "its udp.max_flows leaves {available_count} for {count} flows"
+    );
+    let addresses = hello.udp_addresses.iter().filter(|&&address| flows.is_udp_address(address));
+    let checks = addresses.map(|&address| {
+        let index = select_worker(address.port(), data_path.mailboxes.get_worker_count());
+        (
+            address,
+            run_task(data_path, index, move |worker| worker.udp.find_listener(address).is_some()),
+        )
+    });
+    for (address, is_bound) in Vec::from_iter(checks) {
+        ensure!(is_bound.await, "it has not bound UDP port {}", address.port());
+    }
+    Ok(())
+}
 
 impl Worker {
     /// Returns those of `ports` that can move now, with about `max_count` flows.

@@ -26,6 +26,9 @@ pub(super) struct Hello {
     pub(super) connection_count: usize,
     pub(super) quic_connection_count: usize,
     pub(super) buffer_bytes: usize,
+    pub(super) udp_flow_count: usize,
+    /// The public addresses that have those flows.
+    pub(super) udp_addresses: Vec<SocketAddr>,
 }
 
 /// The target's first message, or why it refuses.

@@ -140,6 +140,12 @@ impl UdpDriver {
         }
     }
 
+    /// Returns the socket that receives for this public address.
+    pub(crate) fn find_listener(&self, address: SocketAddr) -> Option<Arc<Listener>> {
+        let find = |address| self.listeners[*self.keys_by_address.get(&address)?].0.upgrade();
+        find(address).or_else(|| find(to_wildcard(address)))
+    }
+
     /// Returns whether more datagrams may be queued.
     fn read_socket(&mut self, listener: &Arc<Listener>, core: &mut Core) -> bool {
         let batch = self.batch.get_or_insert_default();
@@ -160,11 +166,9 @@ impl UdpDriver {
     }
 
     fn flush_output(&mut self) {
-        let find_listener = |address: SocketAddr| {
-            let find = |address| self.listeners[*self.keys_by_address.get(&address)?].0.upgrade();
-            find(address).or_else(|| find(to_wildcard(address)))
-        };
-        let (sent_count, dropped_count) = self.output.send_datagrams(find_listener);
+        let mut output = mem::take(&mut self.output);
+        let (sent_count, dropped_count) = output.send_datagrams(|it| self.find_listener(it));
+        self.output = output;
         self.sent_count += sent_count;
         self.flows.record_drops(DropReason::SendFailed, dropped_count);
     }

@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     convert::Infallible,
+    net::IpAddr,
     os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
@@ -34,6 +35,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(100);
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(500);
 /// The target may wait for its map and its helper first.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Another core may still be passing a packet to the TAP device.
+const STEERING_GRACE_PERIOD: Duration = Duration::from_millis(20);
 const MAX_DIVERTED_FRAME_COUNT: usize = 1024;
 const MAX_MESSAGE_FRAME_COUNT: usize = 64;
 /// Frames are dropped while this many messages wait for the socket.
@@ -132,6 +135,21 @@ impl Link {
             }
             self.forward_frames(frames);
             yield_now().await;
+        }
+    }
+
+    /// Stops steering `ips`, and gives the kernel what is left in the TAP device. Its removal would
+    /// lose those frames, and nothing resends a UDP datagram.
+    pub(super) async fn return_frames(&self, ips: &[IpAddr]) {
+        if let Err(error) = ips.iter().try_for_each(|&ip| self.steering.release_address(ip)) {
+            return tracing::warn!(%error, "cannot end the steering without a packet loss");
+        }
+        let mut buffer = vec![0; MAX_FRAME_LEN];
+        for delay in [Duration::ZERO, STEERING_GRACE_PERIOD] {
+            sleep(delay).await;
+            while let Some(frame) = read_frame(&self.steering, &mut buffer) {
+                inject_frame(&self.steering, frame);
+            }
         }
     }
 
@@ -285,6 +303,8 @@ async fn dial_target(
             .saturating_sub(data_path.admission.count_quic_clients()),
         quic_connection_count: data_path.admission.count_quic_clients(),
         buffer_bytes: budget.used(),
+        udp_flow_count: data_path.udp.flows.count_flows(),
+        udp_addresses: data_path.udp.flows.list_addresses(),
     };
     connection.sender.send_message(&hello).await?;
     let greeting = timeout(GREETING_TIMEOUT, connection.receiver.receive_message()).await;

@@ -110,6 +110,9 @@ pub(super) async fn run_evacuation(
         result = detect_loss => result,
     };
     outbound.has_succeeded = result.is_ok();
+    if result.is_err() {
+        run.link.return_frames(&plan.public_ips).await;
+    }
     result
 }
 

@@ -22,6 +22,7 @@ use tokio::{
 use super::{
     RETRY_INTERVAL, Resources,
     activity::ActivityGuard,
+    flows,
     messages::{Greeting, Hello, Request, SourceMessage, TargetMessage, Welcome},
     tap::inject_frame,
 };
@@ -195,5 +196,6 @@ async fn check_evacuation(
     let (available_bytes, bytes) =
         (budget.limit().saturating_sub(budget.used()), hello.buffer_bytes);
     ensure!(bytes <= available_bytes, "its buffer_mib leaves {available_bytes} bytes for {bytes}");
+    flows::check_flows(hello, data_path).await?;
     Ok(guard)
 }
