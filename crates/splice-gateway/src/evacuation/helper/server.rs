@@ -32,6 +32,7 @@ const HOOK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A large batch gets one more thread for each this many sockets.
 const SOCKETS_PER_THREAD: usize = 128;
 const MAX_THREAD_COUNT: usize = 8;
+const PREALLOCATED_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
 struct Helper<'a> {
     options: &'a EvacuationOptions,
@@ -51,7 +52,9 @@ struct Session {
 pub(crate) async fn run_helper(config: &Config) -> Result<()> {
     let options =
         config.evacuation.as_ref().context("the configuration has no [evacuation] table")?;
-    splice_node::raise_descriptor_limit();
+    // Each later growth of the descriptor table would stall a batch for an RCU grace period.
+    let descriptor_count = splice_node::raise_descriptor_limit().min(PREALLOCATED_DESCRIPTOR_COUNT);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_count as i32 - 1);
     options.check_lists()?;
     let mut helper = Helper { options, session: None };
     helper.check_capabilities()?;
