@@ -92,16 +92,7 @@ services to set its p99: their tunnels have over 256 clients, and the prototype 
 
 ### One shared address behind ECMP
 
-No address moves. The hook withdraws the route, and the router then sends the source's flows to any gateway. In the prototype that reset half of them.
-
-- Every gateway of the group keeps the steering attached while any moved flow lives, with a table from flow to owner. A packet without a socket goes to its owner, or else to the kernel.
-  This is the first cost outside an evacuation, and it should leave the TAP device for an encapsulation in the kernel, since it lasts for hours.
-- The source sends each batch's flows to all peers over the peer port, and runs the hook only once all have confirmed them. It must also cover the connections that the target accepts meanwhile.
-  Better: let the source accept new connections until the withdrawal, and move those too.
-- A gateway loads the table from its peers before it announces its route. Its return moves buckets back, so flows that began elsewhere need entries too.
-  A simpler design avoids the table: a gateway that has no socket for a non-SYN packet asks its peers who has, and caches the answer. That costs a round trip for each rehashed flow, and
-  needs a limit against floods, but it also survives any other rehash. We would build this one first.
-- The same steering lets a draining gateway pass new connections on, instead of refusing them until its route is withdrawn.
+[It is built](shared-addresses.md): a gateway asks its peers for the owner of an unknown packet.
 
 ### Smaller ones
 

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 /// Starts a gateway's evacuation, unless one is running.
@@ -50,6 +51,8 @@ pub enum GatewayEvacuationState {
     /// The gateway can be powered off.
     Succeeded,
     Failed,
+    /// The connections that have moved stay at the target.
+    Cancelled,
 }
 
 /// The addresses of a gateway that has an `[evacuation]` table.
@@ -62,6 +65,27 @@ pub struct GatewayAddressing {
     pub movable_ips: Vec<IpAddr>,
     /// It is the source of a running evacuation, so its target may have `movable_ips` too.
     pub is_evacuating: bool,
+    /// Its `evacuation.shared_networks`.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub shared_networks: Vec<IpNet>,
+    /// It passes the packets of other gateways' connections on `shared_networks` to their owner.
+    pub is_steering: bool,
+    pub route_state: SharedRouteState,
+    /// Why it does not steer, or why `route_state` is `pending`.
+    pub route_error: Option<String>,
+}
+
+/// What a gateway's `evacuation.route_hook` has done.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum SharedRouteState {
+    /// The hook has yet to succeed, or the gateway has no shared network.
+    #[default]
+    Pending,
+    Announced,
+    /// From an evacuation until its cancellation.
+    Withdrawn,
 }
 
 /// What a control node sends to a gateway's peer port, in JSON. The answer is a [`GatewayEvacuation`]
@@ -70,5 +94,11 @@ pub struct GatewayAddressing {
 #[serde(rename_all = "snake_case")]
 pub enum EvacuationCall {
     GetStatus,
-    Start { target: String, target_address: SocketAddr, dry_run: bool },
+    Start {
+        target: String,
+        target_address: SocketAddr,
+        dry_run: bool,
+    },
+    /// The answer's state is `cancelled`, unless the gateway could not be returned to service.
+    Cancel,
 }

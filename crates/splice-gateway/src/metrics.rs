@@ -100,6 +100,18 @@ splice_node::define_metrics! {
     predecessors: Gauge,
     /// 1 if the gateway accepts no new clients.
     draining: Gauge,
+    /// 1 while the gateway is the source of an evacuation.
+    evacuating: Gauge,
+    /// Evacuations of this gateway that have ended, by result.
+    evacuations: LabelledCounter,
+    /// Connections that evacuations have passed to other gateways.
+    evacuated_connections: Counter,
+    /// Flows on shared addresses whose packets this gateway has recently passed to their owner.
+    shared_remote_flows: Gauge,
+    /// Packets for shared addresses that were passed to another gateway.
+    shared_forwarded_packets: Counter,
+    /// Packets for shared addresses that were over a limit, or whose owner was not found in time.
+    shared_dropped_packets: Counter,
     /// Unix time at which the first public certificate expires.
     public_certificate_expiry_timestamp_seconds: Gauge,
     /// Public certificate pairs on disk that cannot be used.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use ipnet::IpNet;
 use procfs::net::TcpState;
 
 /// Tells these routes from the one that the kernel adds for an assigned address.
@@ -70,14 +71,15 @@ pub fn list_assigned_ips() -> Result<Vec<IpAddr>> {
     Ok(ips)
 }
 
-/// Counts the connections on `ips` that only the kernel holds: those that are not accepted yet, and
+/// Counts the connections in `networks` that only the kernel holds: those that are not accepted yet, and
 /// closed ones with unacknowledged output.
-pub fn count_ownerless_sockets(ips: &[IpAddr]) -> Result<usize> {
+pub fn count_ownerless_sockets(networks: &[IpNet]) -> Result<usize> {
     let mut sockets = procfs::net::tcp()?;
-    if ips.iter().any(IpAddr::is_ipv6) {
+    if networks.iter().any(|network| network.addr().is_ipv6()) {
         sockets.extend(procfs::net::tcp6()?);
     }
-    sockets.retain(|socket| socket.inode == 0 && ips.contains(&socket.local_address.ip()));
+    sockets.retain(|socket| socket.inode == 0);
+    sockets.retain(|socket| networks.iter().any(|it| it.contains(&socket.local_address.ip())));
     sockets.retain(|socket| !matches!(socket.state, TcpState::TimeWait | TcpState::FinWait2));
     Ok(sockets.len())
 }

@@ -31,6 +31,8 @@ pub enum Protocol {
     Evacuation,
     /// A control node relays one call of an operator, in JSON.
     EvacuationCall,
+    /// A gateway looks for the owners of flows on shared addresses, and passes their packets on.
+    SharedAddresses,
 }
 
 /// One end of an authenticated connection.
@@ -46,19 +48,20 @@ pub struct PeerSender(SplitSink<Frames, Bytes>);
 pub struct PeerReceiver(SplitStream<Frames>);
 
 impl Protocol {
-    const ALL: [Self; 2] = [Self::Evacuation, Self::EvacuationCall];
+    const ALL: [Self; 3] = [Self::Evacuation, Self::EvacuationCall, Self::SharedAddresses];
 
     fn get_alpn(self) -> Vec<u8> {
         match self {
             Self::Evacuation => b"splice-evacuation/1".into(),
             Self::EvacuationCall => b"splice-evacuation-call/1".into(),
+            Self::SharedAddresses => b"splice-shared-addresses/1".into(),
         }
     }
 
     /// Returns the only role that may dial with this protocol.
     fn get_client_role(self) -> Role {
         match self {
-            Self::Evacuation => Role::Gateway,
+            Self::Evacuation | Self::SharedAddresses => Role::Gateway,
             Self::EvacuationCall => Role::Control,
         }
     }

@@ -101,7 +101,7 @@ impl LocalBenchmark {
         }
         let mut topology = namespace::create_topology(directory, counts, pool_size)?;
         if size.has_evacuations() {
-            namespace::enable_evacuation(directory, &mut topology)?;
+            namespace::enable_evacuation(directory, &mut topology, false)?;
         }
         let lab = namespace::create_network(directory, &topology, LAB_CLIENT_GROUP_COUNT)?;
         namespace::enter_namespace(&lab.operator_namespace)?;

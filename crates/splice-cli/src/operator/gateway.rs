@@ -33,7 +33,7 @@ pub enum GatewayCommand {
     Drain(DrainArguments),
     /// Pass gateways' connections and public addresses to other machines, so that they can be powered off.
     Evacuate(evacuation::EvacuateArguments),
-    /// End a drain, so that the gateway accepts clients again.
+    /// End a drain or an evacuation, so that the gateway accepts clients again.
     Uncordon(GatewayName),
     /// Assert that a lost gateway's process has exited, so that takeovers stop waiting for it.
     Remove {
@@ -77,14 +77,19 @@ pub async fn run_command(session: &Session, command: GatewayCommand) -> Result<(
         GatewayCommand::Drain(arguments) => drain_gateways(session, arguments).await,
         GatewayCommand::Evacuate(arguments) => evacuation::run_command(session, arguments).await,
         GatewayCommand::Uncordon(GatewayName { name }) => {
-            let committed =
-                client.delete(fill_parameter(path::GATEWAY_DRAIN, &name)).send().await?;
-            output.print(&wait_for_gateway(session, &name, committed, false).await?, format_gateway)
+            output.print(&uncordon_gateway(session, &name).await?.0, format_gateway)
         }
         GatewayCommand::Remove { gateway, force } => {
             remove_gateway(session, &gateway.name, force).await
         }
     }
+}
+
+/// Ends the gateway's drain and its evacuation. Returns its state, and the commit.
+pub async fn uncordon_gateway(session: &Session, name: &str) -> Result<(Gateway, Committed)> {
+    let committed = session.client.delete(fill_parameter(path::GATEWAY_DRAIN, name)).send().await?;
+    let gateway = wait_for_gateway(session, name, committed, false).await?;
+    Ok((evacuation::cancel_evacuation(session, gateway).await?, committed))
 }
 
 pub fn format_gateways(gateways: Vec<Gateway>) -> String {

@@ -10,7 +10,7 @@ use splice_api::{
 };
 
 use super::{
-    gateway::{commit_unless_live, wait_for_gateway},
+    gateway::{commit_unless_live, uncordon_gateway},
     host::cancel_evacuations,
     output::{format_table, format_variant},
     parse::parse_name,
@@ -106,8 +106,7 @@ async fn uncordon_zone(session: &Session, name: &str) -> Result<()> {
         committed = session.client.delete(fill_parameter(path::HOST_CORDON, name)).send().await?;
     }
     for Gateway { name, .. } in &gateways {
-        committed = session.client.delete(fill_parameter(path::GATEWAY_DRAIN, name)).send().await?;
-        wait_for_gateway(session, name, committed, false).await?;
+        (_, committed) = uncordon_gateway(session, name).await?;
     }
     let (host_count, gateway_count) = (hosts.len(), gateways.len());
     session.output.print(&committed, |_| {

@@ -3,8 +3,8 @@
 use std::{net::IpAddr, time::Duration};
 
 use splice_api::{
-    ApiError, ErrorCode, EvacuationCall, Gateway, GatewayEvacuation, GatewayEvacuationRequest,
-    GatewayEvacuationState as State,
+    ApiError, ErrorCode, EvacuationCall, Gateway, GatewayAddressing, GatewayEvacuation,
+    GatewayEvacuationRequest, GatewayEvacuationState as State, SharedRouteState,
 };
 use splice_peer::{PeerConnection, Protocol};
 use tokio::time::{Instant, sleep, timeout};
@@ -42,11 +42,14 @@ pub(super) async fn start_evacuation(
     let create_call =
         |dry_run| EvacuationCall::Start { target: target.clone(), target_address, dry_run };
     let pair = [source.name.as_str(), &target];
-    if !describe_other_owners(&gateways, pair, get_public_ips(source)).is_empty() {
+    let unprepared_peers = describe_unprepared_peers(&gateways, source);
+    if !unprepared_peers.is_empty()
+        || !describe_other_owners(&gateways, pair, get_public_ips(source)).is_empty()
+    {
         // Only the source knows which of its addresses would move.
         let mut plan = send_call(&call, source, create_call(true)).await?;
         if plan.state != State::Running {
-            let blockers = confirm_other_owners(&call, pair, &plan.public_ips).await?;
+            let blockers = confirm_blockers(&call, pair, &plan.public_ips).await?;
             if !blockers.is_empty() {
                 plan.state = State::Refused;
                 plan.blockers.extend(blockers);
@@ -57,8 +60,8 @@ pub(super) async fn start_evacuation(
     Ok(Json::new(&send_call(&call, source, create_call(request.dry_run)).await?))
 }
 
-/// Returns those results of [`describe_other_owners`] that no stale heartbeat explains.
-async fn confirm_other_owners(
+/// Returns what other gateways do to prevent the evacuation, unless a stale heartbeat explains it.
+async fn confirm_blockers(
     call: &Call,
     pair: [&str; 2],
     ips: &[IpAddr],
@@ -66,7 +69,8 @@ async fn confirm_other_owners(
     let deadline = Instant::now() + STALE_ADDRESS_TIMEOUT;
     loop {
         let gateways: Vec<_> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
-        let blockers = describe_other_owners(&gateways, pair, ips);
+        let mut blockers = describe_other_owners(&gateways, pair, ips);
+        blockers.extend(describe_unprepared_peers(&gateways, find_gateway(&gateways, pair[0])?));
         if blockers.is_empty() || Instant::now() >= deadline {
             return Ok(blockers);
         }
@@ -87,14 +91,50 @@ fn describe_other_owners(gateways: &[Gateway], pair: [&str; 2], ips: &[IpAddr]) 
     others.filter_map(describe_owner).collect()
 }
 
+/// Names each live gateway of the group that would reset the moved connections on shared addresses.
+fn describe_unprepared_peers(gateways: &[Gateway], source: &Gateway) -> Vec<String> {
+    let networks = get_addressing(source).map_or(&[][..], |it| &it.shared_networks);
+    let peers = gateways.iter().filter(|it| it.is_live && it.group == source.group);
+    let describe_peer = |peer: &Gateway| {
+        let steering = get_addressing(peer).filter(|it| it.is_steering);
+        let is_steered =
+            |network: &&_| steering.is_some_and(|it| it.shared_networks.contains(network));
+        let (name, network) = (&peer.name, networks.iter().find(|it| !is_steered(it))?);
+        Some(format!("gateway {name} does not steer {network} of evacuation.shared_networks"))
+    };
+    peers.filter(|peer| peer.name != source.name).filter_map(describe_peer).collect()
+}
+
+fn get_addressing(gateway: &Gateway) -> Option<&GatewayAddressing> {
+    gateway.load.as_ref()?.addressing.as_ref()
+}
+
 fn get_public_ips(gateway: &Gateway) -> &[IpAddr] {
     gateway.load.as_ref().map_or(&[], |load| &load.profile.public_ips)
 }
 
 pub(super) async fn get_evacuation(call: Call, _: NoBody) -> JsonResult<GatewayEvacuation> {
+    Ok(Json::new(&relay_call(&call, EvacuationCall::GetStatus).await?))
+}
+
+pub(super) async fn cancel_evacuation(call: Call, _: NoBody) -> JsonResult<GatewayEvacuation> {
+    let status = relay_call(&call, EvacuationCall::Cancel).await?;
+    let (name, target, detail) = (&call.parameter, &status.target, status.detail.as_deref());
+    let message = match status.state {
+        State::Cancelled => return Ok(Json::new(&status)),
+        State::Running => format!(
+            "the evacuation of gateway {name} cannot be cancelled while moved connections depend on it: \
+             wait for its end, and evacuate {target} to {name}"
+        ),
+        _ => format!("gateway {name}: {}", detail.unwrap_or_default()),
+    };
+    Err(ApiError::new(ErrorCode::Refused, message))
+}
+
+/// Sends `message` to the gateway that `call` names.
+async fn relay_call(call: &Call, message: EvacuationCall) -> Result<GatewayEvacuation, ApiError> {
     let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
-    let source = find_gateway(&gateways, &call.parameter)?;
-    Ok(Json::new(&send_call(&call, source, EvacuationCall::GetStatus).await?))
+    send_call(call, find_gateway(&gateways, &call.parameter)?, message).await
 }
 
 async fn send_call(
@@ -160,6 +200,9 @@ fn select_target<'a>(
     }
     let candidates = (gateways.iter())
         .filter(|it| find_problem(it).is_none() && !request.excluded_gateways.contains(&it.name))
+        .filter(|it| {
+            get_addressing(it).is_none_or(|it| it.route_state != SharedRouteState::Withdrawn)
+        })
         .filter_map(|it| Some((it, it.load.as_ref().filter(|load| load.peer_address.is_some())?)));
     let target =
         candidates.min_by_key(|(_, load)| (load.profile.public_ips.len(), load.connection_count));

@@ -125,6 +125,7 @@ fn register_endpoints() -> Registry {
             Put GATEWAY_PACED_DRAIN nodes::start_paced_drain, "Drain a gateway and close its connections";
             Post GATEWAY_EVACUATION evacuations::start_evacuation, "Pass a gateway's connections to another";
             Get GATEWAY_EVACUATION evacuations::get_evacuation, "Read a gateway's latest evacuation";
+            Delete GATEWAY_EVACUATION evacuations::cancel_evacuation, "Cancel a gateway's evacuation, and announce its routes";
             Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
 
             Post BANS bans::add_bans, "Refuse client prefixes, and reset their connections";

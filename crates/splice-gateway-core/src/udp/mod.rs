@@ -8,6 +8,7 @@ mod admission;
 mod evacuation;
 mod flood;
 mod flow;
+mod shared;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -95,6 +96,7 @@ pub struct FlowResources {
     queue_pool: Pool,
     /// The number of services that have flows, by public port and IP.
     owner_counts: Mutex<BTreeMap<(u16, IpAddr), usize>>,
+    shared_flows: shared::SharedFlows,
 }
 
 impl FlowResources {
@@ -106,7 +108,16 @@ impl FlowResources {
     ) -> Arc<Self> {
         let (flows, owner_counts, queue_pool) =
             (Counter::default(), Mutex::default(), Pool::new(max_queued_bytes));
-        Arc::new(Self { options, directory, admission, flows, queue_pool, owner_counts })
+        let shared_flows = Default::default();
+        Arc::new(Self {
+            options,
+            directory,
+            admission,
+            flows,
+            queue_pool,
+            owner_counts,
+            shared_flows,
+        })
     }
 
     /// Returns the number of flows, ended ones included.

@@ -307,6 +307,7 @@ impl<L: Copy> FlowTable<L> {
         self.keys_by_path.insert_unique(hash_path(&key), key, hash_path);
         self.idle_timers.insert((timer_deadline, key));
         self.admission.add_flow(key, &self.flows[key]);
+        self.resources.shared_flows.set_membership(path, true);
         let address = path.public_address;
         *self.flow_counts.entry((address, service_id)).or_insert_with(|| {
             let mut owner_counts = self.resources.owner_counts.lock();
@@ -341,6 +342,7 @@ impl<L: Copy> FlowTable<L> {
         entry.expect("each flow has an entry").remove();
         self.idle_timers.remove(&(flow.timer_deadline, key));
         self.admission.remove_flow(key, &flow);
+        self.resources.shared_flows.set_membership(flow.path, false);
         let address = flow.path.public_address;
         if decrement_count(&mut self.flow_counts, (address, flow.service_id)) {
             let mut owner_counts = self.resources.owner_counts.lock();

@@ -20,8 +20,13 @@ pub(super) fn get_peer_address(data_path: &DataPath) -> Option<SocketAddr> {
 
 /// Returns `None` unless evacuations are configured.
 pub(super) fn describe_addressing(data_path: &DataPath) -> Option<GatewayAddressing> {
+    let (options, shared) = (data_path.config.evacuation.as_ref()?, &data_path.activity.shared);
     Some(GatewayAddressing {
-        movable_ips: data_path.config.evacuation.as_ref()?.list_own_ips().unwrap_or_default(),
+        shared_networks: options.shared_networks.clone(),
+        is_steering: shared.is_attached(),
+        route_state: shared.get_route_state(),
+        route_error: shared.get_error(),
+        movable_ips: options.list_own_ips().unwrap_or_default(),
         is_evacuating: data_path.activity.is_forwarding(),
     })
 }

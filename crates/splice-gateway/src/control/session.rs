@@ -330,8 +330,7 @@ impl Session {
             peer.name
         );
         self.data_path.quic.publish_group(group, incarnation);
-        *self.data_path.activity.peer_names.lock() =
-            group.peers.iter().map(|peer| peer.name.clone()).collect();
+        *self.data_path.activity.peers.lock() = group.peers.clone();
         self.is_drain_requested.set(peer.is_draining);
         Ok(peer.incarnation == incarnation)
     }
@@ -351,12 +350,19 @@ impl Session {
             && matches!(lifecycle, Lifecycle::Running | Lifecycle::Terminating);
         let (listeners, metrics) =
             (&mut self.listeners.borrow_mut(), &self.data_path.recorder.metrics);
+        if !is_accepting && lifecycle != Lifecycle::Replaced {
+            self.data_path.activity.shared.set_accepting(false);
+        }
         listeners.set_accepting(is_accepting);
         metrics.draining.set((!is_accepting).into());
     }
 
     pub(super) fn update_readiness(&self) {
         let admission = &self.data_path.admission;
+        // The listeners are bound by now.
+        if admission.is_accepting() {
+            self.data_path.activity.shared.set_accepting(true);
+        }
         match self.lifecycle.get() {
             Lifecycle::Running if self.incarnation.get().is_none() => {}
             Lifecycle::Replaced => {}

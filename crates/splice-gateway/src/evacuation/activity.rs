@@ -7,6 +7,9 @@ use std::sync::{
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
+use splice_api::GatewayPeer;
+
+use super::shared::SharedState;
 
 /// A gateway takes part in one transfer of connections at a time: an upgrade or an evacuation.
 #[derive(Default)]
@@ -14,7 +17,8 @@ pub(crate) struct Activity {
     /// Completes the sentence "it is ...".
     description: Arc<Mutex<Option<String>>>,
     /// The registered gateways of the group.
-    pub(crate) peer_names: Mutex<Vec<String>>,
+    pub(crate) peers: Mutex<Vec<GatewayPeer>>,
+    pub(crate) shared: SharedState,
     /// A process that an upgrade has replaced still serves connections.
     pub(crate) has_predecessors: AtomicBool,
     /// Moved connections get their packets through this process, so a shutdown waits.

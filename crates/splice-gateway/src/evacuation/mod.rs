@@ -9,20 +9,24 @@ mod helper;
 mod messages;
 mod options;
 mod outbound;
+mod shared;
 mod source;
 mod tap;
 mod target;
 mod worker;
 
-use std::{io, net::TcpListener, rc::Rc, sync::Arc, thread, time::Duration};
+use std::{net::TcpListener, rc::Rc, sync::Arc, thread, time::Duration};
 
 pub(crate) use activity::Activity;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use helper::HelperClient;
 pub(crate) use helper::run_helper;
 pub use options::EvacuationOptions;
+pub(crate) use shared::{FlowKey, SharedDatagrams};
+use shared::{HeldFlows, SharedRouter};
 use source::Evacuations;
 pub(crate) use source::read_interrupted_boot_id;
+use splice_gateway_core::evacuation::locator::Holder;
 use splice_peer::{PeerConnection, Protocol};
 use tokio::{
     net::TcpStream,
@@ -34,8 +38,8 @@ pub(crate) use worker::{Task, run_task};
 
 use crate::data_path::DataPath;
 
-/// Further connections wait in the kernel.
-const MAX_PEER_CONNECTION_COUNT: usize = 64;
+/// Further connections wait in the kernel. Each gateway that shares an address keeps one.
+const MAX_PEER_CONNECTION_COUNT: usize = 2048;
 const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -44,6 +48,8 @@ struct Resources {
     data_path: Arc<DataPath>,
     options: EvacuationOptions,
     helper: HelperClient,
+    /// `None` without `evacuation.shared_networks`.
+    shared: Option<Rc<SharedRouter>>,
 }
 
 /// Serves the peer port on its own thread, until the returned sender is dropped.
@@ -51,7 +57,8 @@ pub(crate) fn spawn_thread(
     listener: TcpListener,
     options: EvacuationOptions,
     data_path: Arc<DataPath>,
-) -> io::Result<oneshot::Sender<()>> {
+) -> Result<oneshot::Sender<()>> {
+    let shared = SharedRouter::create(&data_path, &options)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     listener.set_nonblocking(true)?;
     let context = runtime.enter();
@@ -60,7 +67,8 @@ pub(crate) fn spawn_thread(
     let (guard, stop) = oneshot::channel();
     thread::Builder::new().name("evacuation".into()).spawn(move || {
         let helper = HelperClient { data_directory: data_path.config.data_directory.clone() };
-        let resources = Rc::new(Resources { data_path, options, helper });
+        let resources =
+            Rc::new(Resources { data_path, options, helper, shared: shared.map(Rc::new) });
         let tasks = LocalSet::new();
         tasks.spawn_local(accept_peers(listener, resources));
         let _ = tasks.block_on(&runtime, stop);
@@ -69,6 +77,7 @@ pub(crate) fn spawn_thread(
 }
 
 async fn accept_peers(listener: tokio::net::TcpListener, resources: Rc<Resources>) {
+    resources.shared.iter().for_each(|shared| shared.spawn_tasks(&resources.helper));
     let evacuations = Evacuations::restore(resources.clone()).await;
     let target = target::spawn_task(resources.clone());
     let slots = Arc::new(Semaphore::new(MAX_PEER_CONNECTION_COUNT));
@@ -100,6 +109,11 @@ async fn serve_peer(
             let hello = timeout(FIRST_MESSAGE_TIMEOUT, peer.receiver.receive_message()).await??;
             target::serve_source(peer, hello, resources, target).await
         }
+        Protocol::SharedAddresses => {
+            let shared =
+                resources.shared.as_ref().context("evacuation.shared_networks is empty")?;
+            shared.serve_peer(peer).await
+        }
         Protocol::EvacuationCall => {
             let call: String =
                 timeout(FIRST_MESSAGE_TIMEOUT, peer.receiver.receive_message()).await??;
@@ -110,6 +124,10 @@ async fn serve_peer(
 }
 
 impl Resources {
+    fn create_held_flows(&self, holder: Holder) -> HeldFlows {
+        HeldFlows::new(self.shared.clone(), holder)
+    }
+
     /// Returns for how long the other gateway may be silent before its connections count as lost.
     fn get_peer_timeout(&self) -> Duration {
         Duration::from_millis(self.data_path.config.timeouts.tunnel_ms)

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 
+/// Each packet of the interface is compared with every one.
+const MAX_SHARED_NETWORK_COUNT: usize = 64;
+
 /// Lets a gateway pass its connections to another machine, and take those of another.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -15,6 +18,7 @@ pub struct EvacuationOptions {
     /// The Ethernet interface on which clients' packets arrive and leave.
     pub interface: String,
     /// Covers the public addresses that can move. Those that the machine has are the gateway's.
+    #[serde(default)]
     pub public_networks: Vec<IpNet>,
     /// Covers the source addresses of outbound connections that can move. New ones leave from the
     /// first of their family that the machine has.
@@ -24,7 +28,15 @@ pub struct EvacuationOptions {
     pub outbound_interface: Option<String>,
     /// The network helper runs this command with two more arguments: `add IP` on the target, which
     /// must assign the address and route it there, and then `remove IP` on the source.
+    #[serde(default)]
     pub address_hook: Vec<String>,
+    /// The addresses that every gateway of the group serves, such as behind ECMP.
+    #[serde(default)]
+    pub shared_networks: Vec<IpNet>,
+    /// The network helper runs this command with two more arguments: `announce NETWORK` or
+    /// `withdraw NETWORK`, which must add or remove this machine as a next hop.
+    #[serde(default)]
+    pub route_hook: Vec<String>,
     /// The TCP port, on the IP of `quic.forwarding_address`, that other gateways and control dial.
     #[serde(default = "get_default_peer_port")]
     pub peer_port: u16,
@@ -32,18 +44,38 @@ pub struct EvacuationOptions {
 
 impl EvacuationOptions {
     pub(super) fn check_lists(&self) -> Result<()> {
-        ensure!(
-            !(self.public_networks.is_empty() && self.outbound_networks.is_empty()),
-            "evacuation.public_networks is empty"
-        );
-        let is_public = |network: &IpNet| {
-            self.public_networks.iter().any(|it| it.contains(network) || network.contains(it))
+        let Self { public_networks, outbound_networks, shared_networks, .. } = self;
+        let has_overlap = |networks: &[IpNet], others: &[IpNet]| {
+            networks
+                .iter()
+                .any(|it| others.iter().any(|other| it.contains(other) || other.contains(it)))
         };
+        let movable_networks = [&public_networks[..], outbound_networks].concat();
         ensure!(
-            self.get_second_interface().is_none() || !self.outbound_networks.iter().any(is_public),
+            !(movable_networks.is_empty() && shared_networks.is_empty()),
+            "evacuation.public_networks is empty, and so is shared_networks"
+        );
+        ensure!(
+            self.get_second_interface().is_none()
+                || !has_overlap(outbound_networks, public_networks),
             "evacuation.outbound_networks overlaps public_networks, whose interface is another"
         );
-        ensure!(!self.address_hook.is_empty(), "evacuation.address_hook is empty");
+        ensure!(
+            !has_overlap(shared_networks, &movable_networks),
+            "evacuation.shared_networks overlaps public_networks or outbound_networks"
+        );
+        ensure!(
+            shared_networks.len() <= MAX_SHARED_NETWORK_COUNT,
+            "evacuation.shared_networks has more than {MAX_SHARED_NETWORK_COUNT} entries"
+        );
+        ensure!(
+            movable_networks.is_empty() || !self.address_hook.is_empty(),
+            "evacuation.address_hook is empty"
+        );
+        ensure!(
+            shared_networks.is_empty() || !self.route_hook.is_empty(),
+            "evacuation.route_hook is empty"
+        );
         Ok(())
     }
 
@@ -84,6 +116,10 @@ impl EvacuationOptions {
 
     fn is_outbound(&self, ip: &IpAddr) -> bool {
         self.outbound_networks.iter().any(|network| network.contains(ip))
+    }
+
+    pub(crate) fn is_shared(&self, ip: &IpAddr) -> bool {
+        self.shared_networks.iter().any(|network| network.contains(ip))
     }
 
     /// Returns the movable addresses that the machine has now.

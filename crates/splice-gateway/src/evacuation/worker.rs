@@ -85,16 +85,20 @@ pub(super) async fn run_survey(data_path: &DataPath) -> Survey {
 }
 
 impl Batch {
-    /// Takes about `max_count` connections on `ips` out of the worker at `index`.
+    /// Takes about `max_count` connections on `ips` and shared addresses out of the worker at `index`.
     pub(super) async fn take_from_worker(
         data_path: &DataPath,
         index: usize,
         ips: Arc<[IpAddr]>,
         max_count: usize,
     ) -> Self {
-        let settings = data_path.settings.tunnel.clone();
-        run_task(data_path, index, move |worker| worker.take_batch(&ips, max_count, &settings))
-            .await
+        let (settings, config) = (data_path.settings.tunnel.clone(), data_path.config.clone());
+        let is_moving =
+            move |ip| ips.contains(&ip) || config.evacuation.iter().any(|it| it.is_shared(&ip));
+        run_task(data_path, index, move |worker| {
+            worker.take_batch(&is_moving, max_count, &settings)
+        })
+        .await
     }
 
     /// Gives the connections to workers, on the source after an abort or on the target after a commit.
@@ -236,18 +240,19 @@ impl Entry {
 }
 
 impl Worker {
-    fn take_batch(&mut self, ips: &[IpAddr], max_count: usize, settings: &Arc<Settings>) -> Batch {
+    fn take_batch(
+        &mut self,
+        is_moving: &impl Fn(IpAddr) -> bool,
+        max_count: usize,
+        settings: &Arc<Settings>,
+    ) -> Batch {
         self.ring.iter().for_each(Ring::quiesce_sockets);
         self.quic.prepare_export(&mut self.core);
         self.core.queue_pending_actions();
         self.run_actions();
         let can_move = |key| {
             let find_quic_ip = || Some(self.quic.get_public_address(key)?.ip());
-            self.tcp
-                .clients
-                .get_public_ip(key)
-                .or_else(find_quic_ip)
-                .is_some_and(|ip| ips.contains(&ip))
+            self.tcp.clients.get_public_ip(key).or_else(find_quic_ip).is_some_and(is_moving)
         };
         let selection = self.core.select_batch(max_count, can_move);
         self.run_actions();
@@ -282,7 +287,7 @@ impl Worker {
             is_added
         });
         let free_count = max_count.saturating_sub(batch.count_connections());
-        for connection in tcp.handshakes.take_connections(ips, free_count) {
+        for connection in tcp.handshakes.take_connections(is_moving, free_count) {
             if batch.add_connection(&connection).map_err(log_export_error).is_err() {
                 tcp.handle_message(tcp::Message::Connection(connection), core);
             }

@@ -23,7 +23,7 @@ use super::hmac_key::HmacKey;
 
 const PROCESS_INDEX_OFFSET: usize = 7;
 const PREFIX_LEN: usize = PROCESS_INDEX_OFFSET + 1;
-pub(super) const CONNECTION_ID_LEN: usize = PREFIX_LEN + size_of::<GatewayId>();
+pub(crate) const CONNECTION_ID_LEN: usize = PREFIX_LEN + size_of::<GatewayId>();
 /// The ID of a Retry is longer, so that its answer is not taken for a packet of a connection.
 pub(super) const RETRY_ID_LEN: usize = CONNECTION_ID_LEN + 1;
 

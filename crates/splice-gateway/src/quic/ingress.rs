@@ -294,6 +294,10 @@ impl QuicDriver {
         if gateway_id.is_some_and(|id| self.forward_to_predecessor(id, datagram)) {
             owner = Owner::Unknown;
         }
+        // A stateless reset would end the connection if an evacuation has moved it.
+        if self.submit_shared_datagram(&id, datagram) && owner == Owner::Nobody {
+            owner = Owner::Unknown;
+        }
         let mut is_owned = datagram.hop == Hop::Final || self.successor_socket.is_some();
         if let (&Owner::Peer(address), Hop::FromClient) = (&owner, datagram.hop) {
             self.forward_to_gateway(address, datagram);

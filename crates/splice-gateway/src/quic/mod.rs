@@ -65,6 +65,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use connection_id::CONNECTION_ID_LEN;
 use deferred::DeferredAttempts;
 use forwarding::{Roster, to_gateway_id};
 pub(crate) use listener::{Listener, create_public_socket};
@@ -74,7 +75,7 @@ use packet_pool::{PacketHandle, PacketPool};
 use pause_recovery::PauseRecovery;
 pub(crate) use predecessors::ForwardingTarget;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
-pub(crate) use relocations::Forwarding;
+pub(crate) use relocations::{Forwarding, Relocation};
 pub(crate) use resources::QuicResources;
 use retry_pacer::RetryPacer;
 use router::Router;

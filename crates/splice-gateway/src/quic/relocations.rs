@@ -17,6 +17,7 @@ use super::{
     ingress::{Datagram, transfer_to_worker},
     message::{Hop, Message, OwnedDatagram},
 };
+use crate::evacuation::FlowKey;
 
 /// Takes a client's packets to the target of an evacuation.
 pub(crate) type Outbox = mpsc::Sender<(Flow, Vec<u8>)>;
@@ -48,6 +49,13 @@ enum Location {
     Successor,
     /// The earlier process with this index has imported it, and has not passed it on.
     Predecessor(u8),
+}
+
+/// Where a connection is that has moved, or is moving.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Relocation {
+    Here,
+    Departed,
 }
 
 /// Which packets of unknown connections go to the target of an evacuation.
@@ -93,6 +101,16 @@ impl Relocations {
         if self.0.read().forwarding != forwarding {
             self.0.write().forwarding = forwarding;
         }
+    }
+
+    pub(crate) fn find_id(&self, id: &[u8]) -> Option<Relocation> {
+        Some(match self.0.read().locations.get(&ConnectionId::new(id))? {
+            Location::Gateway(_) => Relocation::Departed,
+            Location::Worker(_)
+            | Location::Frozen
+            | Location::Successor
+            | Location::Predecessor(_) => Relocation::Here,
+        })
     }
 
     /// Forgets the IDs of the connections that have left, unless an evacuation is in progress.
@@ -234,6 +252,17 @@ impl QuicDriver {
             }
         }
         true
+    }
+
+    /// Passes a packet on to any gateway that shares its address and has imported connection `id`.
+    /// Returns false once it is known that none has.
+    pub(super) fn submit_shared_datagram(&self, id: &ConnectionId, datagram: &Datagram) -> bool {
+        let Datagram { path, packet, hop, .. } = *datagram;
+        let flow =
+            Flow { client_address: path.client_address, public_address: path.public_address };
+        let submit_packet =
+            |id| self.resources.shared_datagrams.submit_datagram(FlowKey::Quic(id), flow, packet);
+        hop != Hop::Final && !has_long_header(packet) && id[..].try_into().is_ok_and(submit_packet)
     }
 
     /// Returns whether the target of an evacuation gets the new connections.

@@ -36,6 +36,7 @@ pub(crate) struct QuicResources {
     pub(crate) process_index: u8,
     pub(crate) predecessors: RwLock<Vec<ForwardingTarget>>,
     pub(crate) relocations: Arc<Relocations>,
+    pub(crate) shared_datagrams: Arc<crate::evacuation::SharedDatagrams>,
 }
 
 impl QuicResources {

@@ -170,11 +170,15 @@ impl Handshakes {
     }
 
     /// Removes up to `max_count` connections on `ips` that can be exported now.
-    pub(crate) fn take_connections(&mut self, ips: &[IpAddr], max_count: usize) -> Vec<Connection> {
+    pub(crate) fn take_connections(
+        &mut self,
+        is_moving: impl Fn(IpAddr) -> bool,
+        max_count: usize,
+    ) -> Vec<Connection> {
         let keys = self.queue.list_keys().into_iter();
         let connections = keys.filter_map(|key| {
             let ip = self.queue.get_mut(key)?.origin.public_address.ip();
-            ips.contains(&ip).then(|| self.release_connection(key))?
+            is_moving(ip).then(|| self.release_connection(key))?
         });
         connections.take(max_count).collect()
     }

@@ -23,6 +23,7 @@ use splice_gateway_core::{
     udp::{DropReason, FlowResources, FlowTable},
 };
 use splice_io::udp::ReceiveBatch;
+use splice_net_admin::Flow;
 use splice_proto::{listen::to_wildcard, tunnel::Event};
 
 pub(crate) use self::{
@@ -31,6 +32,7 @@ pub(crate) use self::{
 };
 use self::{flood_guards::FloodGuards, output::Output};
 use crate::{
+    evacuation::{FlowKey, SharedDatagrams},
     leg::{Core, Leg},
     metrics::Metrics,
     token::{ListenerKey, Source},
@@ -52,12 +54,17 @@ pub(crate) struct UdpDriver {
     flood_guards: FloodGuards,
     /// By the public ports that an evacuation has taken.
     diversions: FxHashMap<u16, Diversion>,
+    shared_datagrams: Arc<SharedDatagrams>,
     received_count: u64,
     sent_count: u64,
 }
 
 impl UdpDriver {
-    pub(crate) fn new(registry: Rc<Registry>, resources: Arc<FlowResources>) -> Self {
+    pub(crate) fn new(
+        registry: Rc<Registry>,
+        resources: Arc<FlowResources>,
+        shared_datagrams: Arc<SharedDatagrams>,
+    ) -> Self {
         Self {
             flows: FlowTable::new(resources, Leg::Udp),
             registry,
@@ -68,6 +75,7 @@ impl UdpDriver {
             output: Output::default(),
             flood_guards: FloodGuards::default(),
             diversions: FxHashMap::default(),
+            shared_datagrams,
             received_count: 0,
             sent_count: 0,
         }
@@ -155,7 +163,12 @@ impl UdpDriver {
             self.flood_guards.record_batch(listener, batch, has_more, &self.flows, core.now());
             for (metadata, data) in batch.iter_datagrams() {
                 let path = listener.build_path(metadata.addr, metadata.dst_ip);
-                if diversion.is_some_and(|it| it.divert_datagram(path, data)) {
+                let flow =
+                    Flow { client_address: metadata.addr, public_address: path.public_address };
+                let is_foreign = self.shared_datagrams.is_shared(flow)
+                    && !self.flows.has_flow(path)
+                    && self.shared_datagrams.submit_datagram(FlowKey::Udp(flow), flow, data);
+                if is_foreign || diversion.is_some_and(|it| it.divert_datagram(path, data)) {
                     continue;
                 }
                 self.flows.handle_datagram(path, data, core);

@@ -77,6 +77,9 @@ pub struct UpArguments {
     /// Gives each gateway an address for its outbound connections that moves too.
     #[arg(long, requires = "evacuation")]
     outbound_addresses: bool,
+    /// Lets connections on the anycast prefix move too.
+    #[arg(long, requires = "evacuation")]
+    shared_addresses: bool,
     #[command(flatten)]
     overrides: SettingArguments,
 }
@@ -106,7 +109,7 @@ fn start_lab(arguments: &UpArguments) -> Result<()> {
     let mut topology =
         namespace::create_topology(&directory, arguments.counts, arguments.pool_size)?;
     if arguments.evacuation {
-        namespace::enable_evacuation(&directory, &mut topology)?;
+        namespace::enable_evacuation(&directory, &mut topology, arguments.shared_addresses)?;
     }
     if arguments.outbound_addresses {
         namespace::enable_outbound_ips(&mut topology);

@@ -8,14 +8,27 @@ use std::{
 use anyhow::Result;
 use splice_init::topology::{NodeSpec, Topology};
 
-use super::{OPERATOR, ROUTER, ROUTER_PUBLIC_IP, get_namespace_name};
+use super::{ANYCAST_PREFIX, OPERATOR, ROUTER, ROUTER_PUBLIC_IP, get_namespace_name};
 
 const MOVABLE_NETWORK: [u8; 2] = [198, 20];
 /// The operator's machine, which stands for the databases, has one route for each of these.
 const OUTBOUND_NETWORK: [u8; 2] = [10, 20];
+/// Rewrites the router's multipath route, which rehashes the flows of every gateway.
+const ROUTE_SCRIPT: &str = r#"
+router=$1 link_ip=$2 verb=$3 prefix=$4
+exec 9< "/run/netns/$router"
+flock 9
+hops=$(ip -n "$router" route show "$prefix" | grep -o 'via [0-9.]*' | grep -vxF "via $link_ip" || true)
+if [ "$verb" = announce ]; then hops=$(printf '%s\nvia %s' "$hops" "$link_ip"); fi
+ip -n "$router" route replace "$prefix" $(echo "$hops" | sort | sed -n 's/^via/nexthop via/p')
+"#;
 
 /// Gives each gateway of a lab's `topology` a movable public address and an `[evacuation]` table.
-pub fn enable_evacuation(directory: &Path, topology: &mut Topology) -> Result<()> {
+pub fn enable_evacuation(
+    directory: &Path,
+    topology: &mut Topology,
+    shares_addresses: bool,
+) -> Result<()> {
     let operator = get_namespace_name(directory, OPERATOR)?;
     let router = get_namespace_name(directory, ROUTER)?;
     for node in &mut topology.nodes {
@@ -28,12 +41,19 @@ pub fn enable_evacuation(directory: &Path, topology: &mut Topology) -> Result<()
              if [ $1 = add ]; then ip address replace $2 dev lo && ip -n $n route replace $2 via $via; \
              else ip address flush dev lo to $2; fi"
         );
-        node.config.extend(toml::toml! {
-            [evacuation]
+        let mut options = toml::toml! {
             interface = "public"
             public_networks = [network]
             address_hook = ["sh", "-c", script, "address-hook"]
-        });
+        };
+        if shares_addresses {
+            let (router, link_ip) = (router.as_str(), link_ip.to_string());
+            options.extend(toml::toml! {
+                shared_networks = [ANYCAST_PREFIX]
+                route_hook = ["sh", "-ec", ROUTE_SCRIPT, "route-hook", router, link_ip]
+            });
+        }
+        node.config.insert("evacuation".to_owned(), options.into());
     }
     Ok(())
 }

@@ -3,7 +3,8 @@
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use splice_api::{
-    GatewayEvacuation, GatewayEvacuationRequest, GatewayEvacuationState as State,
+    Gateway, GatewayEvacuation, GatewayEvacuationRequest, GatewayEvacuationState as State,
+    SharedRouteState,
     path::{self, fill_parameter},
 };
 
@@ -66,6 +67,32 @@ pub async fn evacuate_gateways(
     Ok(evacuations)
 }
 
+/// Returns once `gateway` announces its shared networks. It leaves a silent one as it is.
+pub async fn cancel_evacuation(session: &Session, gateway: Gateway) -> Result<Gateway> {
+    let get_addressing = |it: &Gateway| it.load.as_ref()?.addressing.clone();
+    if !gateway.is_live || get_addressing(&gateway).is_none() {
+        return Ok(gateway);
+    }
+    let request = session.client.delete(fill_parameter(path::GATEWAY_EVACUATION, &gateway.name));
+    request.send::<GatewayEvacuation>().await?;
+    let poll = async || {
+        let gateway = super::get_gateway(session, &gateway.name).await?;
+        Ok(match get_addressing(&gateway) {
+            Some(it) if it.is_evacuating => Progress::WaitingFor("the gateway's heartbeat".into()),
+            Some(it)
+                if it.shared_networks.is_empty()
+                    || it.route_state == SharedRouteState::Announced =>
+            {
+                Progress::Done(gateway)
+            }
+            addressing => Progress::WaitingFor(
+                addressing.and_then(|it| it.route_error).unwrap_or("evacuation.route_hook".into()),
+            ),
+        })
+    };
+    session.wait_until(poll).await
+}
+
 async fn send_request(
     session: &Session,
     name: &str,
@@ -105,6 +132,9 @@ async fn wait_for_evacuation(session: &Session, name: &str) -> Result<GatewayEva
                 progress.update(moved_count, moved_count + remaining_count, "connections moved");
                 Ok(Progress::WaitingFor(format!("{detail}; the evacuation continues")))
             }
+            State::Cancelled => bail!(
+                "the evacuation of gateway {name} was cancelled after {moved_count} connections"
+            ),
             _ => bail!(
                 "the evacuation of gateway {name} has failed after {moved_count} connections: {detail}"
             ),

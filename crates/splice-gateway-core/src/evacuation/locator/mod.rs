@@ -1,7 +1,7 @@
-//! Finds the gateway that has a flow on a shared address.
+//! Finds the gateway that has a flow on a shared address. See `journal/shared-addresses.md`.
 //!
-//! A gateway that gets a frame of an unknown flow buffers it, and asks all peers. It gives the frame
-//! to its own kernel, which answers with a reset, only once each peer is certain not to have the flow.
+//! A gateway that gets a frame of an unknown flow buffers it, and asks all peers. The flow counts as
+//! ended or new only once each peer is certain not to have it.
 
 #[cfg(test)]
 mod tests;
@@ -20,6 +20,8 @@ pub const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A flow can move between the answers of its two gateways. The one that it has left is therefore
 /// uncertain for longer than a search lasts.
 const UNCERTAINTY_DURATION: Duration = SEARCH_TIMEOUT.saturating_mul(2);
+/// A query or its answer is lost with its connection, such as when a peer restarts.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the work that a flood at one gateway causes at the others.
 pub const MAX_SEARCHES_PER_S: usize = 1 << 15;
 /// Each of searches and the batch in progress may buffer this much. Further frames are lost.
@@ -46,15 +48,17 @@ pub struct Query<K> {
 pub struct Answer<K> {
     pub query_id: u64,
     pub owned_keys: Vec<K>,
-    /// False if one of the other flows may be moving, or may be at a gateway that was not asked.
-    pub is_certain: bool,
+    /// These may be moving, or may be at a gateway that was not asked.
+    pub uncertain_keys: Vec<K>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action<K> {
-    /// Gives the frame to this machine's kernel.
+    /// This gateway has the frame's flow.
     Deliver(Frame),
-    Forward(PeerId, Frame),
+    /// No gateway has the flow.
+    HandleOwnerless(K, Frame),
+    Forward(PeerId, K, Frame),
     Ask(PeerId, Query<K>),
     /// Tells the peer that has forwarded a frame to call [`Locator::forget_owner`].
     Disown(PeerId, K),
@@ -63,6 +67,8 @@ pub enum Action<K> {
 /// What the locator needs to know of its gateway.
 pub trait Environment<K> {
     fn has_flow(&self, key: &K) -> bool;
+    /// Returns whether the flow has moved away without [`Locator::hold_flows`].
+    fn has_departed(&self, key: &K) -> bool;
     fn is_responsive(&self, peer: PeerId) -> bool;
     /// Returns the peers that may have flows, including those that have been silent for a short time.
     fn list_peers(&self) -> Vec<PeerId>;
@@ -85,12 +91,14 @@ pub struct Locator<K> {
     /// The flows of the batch in progress.
     held: Buffers<K>,
     holder: Holder,
-    uncertainty_end: Instant,
+    /// The flows of recent batches, and when each stops being uncertain.
+    released: HashMap<K, Instant>,
     searched: Buffers<K>,
     /// Searched flows that no query has named yet.
     new_keys: Vec<K>,
     searches: BTreeMap<u64, Search<K>>,
     next_query_id: u64,
+    retry_time: Instant,
     /// The start of the current second, and the searches in it.
     search_rate: (Instant, usize),
     actions: Vec<Action<K>>,
@@ -101,7 +109,7 @@ pub struct Locator<K> {
 struct Search<K> {
     keys: HashSet<K>,
     unanswered_peers: Vec<PeerId>,
-    is_certain: bool,
+    uncertain_keys: HashSet<K>,
     deadline: Instant,
 }
 
@@ -139,12 +147,12 @@ impl<K: Copy + Eq + Hash> Locator<K> {
             expiry_time: now + OWNER_TIMEOUT,
             held: Buffers::new(),
             holder: Holder::Source,
-            // An earlier process may have passed a batch on.
-            uncertainty_end: now + UNCERTAINTY_DURATION,
+            released: HashMap::new(),
             searched: Buffers::new(),
             new_keys: Vec::new(),
             searches: BTreeMap::new(),
             next_query_id: 0,
+            retry_time: now,
             search_rate: (now, 0),
             actions: Vec::new(),
             dropped_frame_count: 0,
@@ -164,7 +172,7 @@ impl<K: Copy + Eq + Hash> Locator<K> {
             return;
         }
         let owner = self.get_owner(&key).filter(|&peer| environment.is_responsive(peer));
-        // The steering has already looked for the flow of a frame from the router.
+        // The steering or a worker has already looked for the flow of a frame from the router.
         if (sender.is_some() || owner.is_none()) && environment.has_flow(&key) {
             self.owners.remove(&key);
             return self.actions.push(Action::Deliver(frame));
@@ -172,7 +180,7 @@ impl<K: Copy + Eq + Hash> Locator<K> {
         // Each further hop removes one stale entry, so no frame circulates.
         self.actions.extend(sender.map(|sender| Action::Disown(sender, key)));
         if let Some(owner) = owner {
-            return self.actions.push(Action::Forward(owner, frame));
+            return self.actions.push(Action::Forward(owner, key, frame));
         }
         let is_new = !self.searched.frames.contains_key(&key);
         if (is_new && self.search_rate.1 >= MAX_SEARCHES_PER_S)
@@ -228,8 +236,8 @@ impl<K: Copy + Eq + Hash> Locator<K> {
         environment: &impl Environment<K>,
         now: Instant,
     ) {
-        self.uncertainty_end = now + UNCERTAINTY_DURATION;
         for &key in keys {
+            self.released.insert(key, now + UNCERTAINTY_DURATION);
             self.owners.remove(&key);
             new_owner.into_iter().for_each(|owner| self.set_owner(key, owner));
             for frame in self.held.take_frames(&key) {
@@ -244,14 +252,16 @@ impl<K: Copy + Eq + Hash> Locator<K> {
         environment: &impl Environment<K>,
         now: Instant,
     ) -> Answer<K> {
-        let mut owned_keys = query.keys;
-        owned_keys.retain(|key| match self.is_held(key) {
+        let is_owned = |key: &K| match self.is_held(key) {
             true => self.holder == Holder::Source,
             false => environment.has_flow(key),
-        });
-        let is_certain =
-            self.is_settled(now) && query.roster_version >= environment.get_roster_version();
-        Answer { query_id: query.id, owned_keys, is_certain }
+        };
+        let (owned_keys, mut uncertain_keys): (Vec<_>, Vec<_>) =
+            query.keys.into_iter().partition(is_owned);
+        if query.roster_version >= environment.get_roster_version() {
+            uncertain_keys.retain(|key| self.is_uncertain(key, environment, now));
+        }
+        Answer { query_id: query.id, owned_keys, uncertain_keys }
     }
 
     pub fn handle_answer(
@@ -265,9 +275,9 @@ impl<K: Copy + Eq + Hash> Locator<K> {
         for key in answer.owned_keys.into_iter().filter(|key| search.keys.remove(key)) {
             self.set_owner(key, peer);
             let frames = self.searched.take_frames(&key);
-            self.actions.extend(frames.into_iter().map(|frame| Action::Forward(peer, frame)));
+            self.actions.extend(frames.into_iter().map(|frame| Action::Forward(peer, key, frame)));
         }
-        search.is_certain &= answer.is_certain;
+        search.uncertain_keys.extend(answer.uncertain_keys);
         search.unanswered_peers.retain(|&it| it != peer);
         self.continue_search(answer.query_id, search, environment, now);
     }
@@ -283,11 +293,16 @@ impl<K: Copy + Eq + Hash> Locator<K> {
             let (id, search) = entry.remove_entry();
             self.continue_search(id, search, environment, now);
         }
+        if now >= self.retry_time {
+            self.retry_time = now + RETRY_INTERVAL;
+            self.repeat_queries(environment);
+        }
         if !self.new_keys.is_empty() {
             self.start_search(environment, now);
         }
         if now >= self.search_rate.0 + Duration::from_secs(1) {
             self.search_rate = (now, 0);
+            self.released.retain(|_, end| *end > now);
         }
         if now >= self.expiry_time {
             self.owners.retain(|_, (_, is_used)| mem::take(is_used));
@@ -296,9 +311,25 @@ impl<K: Copy + Eq + Hash> Locator<K> {
         mem::take(&mut self.actions)
     }
 
-    /// Returns whether no flow has left this gateway while a current search could miss it.
-    fn is_settled(&self, now: Instant) -> bool {
-        self.held.frames.is_empty() && now >= self.uncertainty_end
+    /// Returns whether the flow may have moved while a current search could miss it.
+    fn is_uncertain(&self, key: &K, environment: &impl Environment<K>, now: Instant) -> bool {
+        self.is_held(key)
+            || self.released.get(key).is_some_and(|&end| now < end)
+            || environment.has_departed(key)
+    }
+
+    /// A search that waits for a lost peer begins again, because that may have passed a flow on first.
+    fn repeat_queries(&mut self, environment: &impl Environment<K>) {
+        let (peers, roster_version) = (environment.list_peers(), environment.get_roster_version());
+        self.searches.retain(|&id, Search { keys, unanswered_peers, .. }| {
+            if !unanswered_peers.iter().all(|peer| peers.contains(peer)) {
+                self.new_keys.extend(keys.drain());
+                return false;
+            }
+            let query = Query { id, roster_version, keys: keys.iter().copied().collect() };
+            self.actions.extend(unanswered_peers.iter().map(|&it| Action::Ask(it, query.clone())));
+            true
+        });
     }
 
     fn start_search(&mut self, environment: &impl Environment<K>, now: Instant) {
@@ -310,7 +341,7 @@ impl<K: Copy + Eq + Hash> Locator<K> {
         let search = Search {
             keys: query.keys.into_iter().collect(),
             unanswered_peers: peers,
-            is_certain: roster_version > 0,
+            uncertain_keys: HashSet::new(),
             deadline: now + SEARCH_TIMEOUT,
         };
         self.continue_search(id, search, environment, now);
@@ -328,8 +359,11 @@ impl<K: Copy + Eq + Hash> Locator<K> {
             self.searches.insert(id, search);
             return;
         }
-        let is_ownerless = search.is_certain && !is_overdue && self.is_settled(now);
         for key in search.keys {
+            let is_ownerless = !is_overdue
+                && environment.get_roster_version() > 0
+                && !search.uncertain_keys.contains(&key)
+                && !self.is_uncertain(&key, environment, now);
             let frames = self.searched.take_frames(&key);
             let has_owner = self.is_held(&key)
                 || self.get_owner(&key).is_some_and(|peer| environment.is_responsive(peer))
@@ -338,7 +372,7 @@ impl<K: Copy + Eq + Hash> Locator<K> {
                 match (has_owner, is_ownerless) {
                     // The flow has arrived or left during the search.
                     (true, _) => self.route_frame(key, frame, None, environment),
-                    (false, true) => self.actions.push(Action::Deliver(frame)),
+                    (false, true) => self.actions.push(Action::HandleOwnerless(key, frame)),
                     (false, false) => self.dropped_frame_count += 1,
                 }
             }

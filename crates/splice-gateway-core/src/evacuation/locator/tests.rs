@@ -13,6 +13,7 @@ struct Machine {
     index: usize,
     has_socket: bool,
     roster_version: u64,
+    lost_peer_index: Option<usize>,
 }
 
 impl Environment<u32> for Machine {
@@ -20,12 +21,19 @@ impl Environment<u32> for Machine {
         self.has_socket && *key == KEY
     }
 
+    fn has_departed(&self, _: &u32) -> bool {
+        false
+    }
+
     fn is_responsive(&self, _: PeerId) -> bool {
         true
     }
 
     fn list_peers(&self) -> Vec<PeerId> {
-        (0..GATEWAY_COUNT).filter(|&it| it != self.index).map(|it| PeerId(it as u64)).collect()
+        (0..GATEWAY_COUNT)
+            .filter(|&it| it != self.index && Some(it) != self.lost_peer_index)
+            .map(|it| PeerId(it as u64))
+            .collect()
     }
 
     fn get_roster_version(&self) -> u64 {
@@ -55,12 +63,15 @@ impl Group {
     fn new() -> Self {
         let start_time = Instant::now();
         let create_gateway = |index| {
-            (Locator::new(start_time), Machine { index, has_socket: index == 0, roster_version: 1 })
+            (
+                Locator::new(start_time),
+                Machine { index, has_socket: index == 0, roster_version: 1, lost_peer_index: None },
+            )
         };
         Self {
             gateways: (0..GATEWAY_COUNT).map(create_gateway).collect(),
             queues: Default::default(),
-            now: start_time + UNCERTAINTY_DURATION,
+            now: start_time,
             owner: 0,
             batch: None,
             delivered_count: 0,
@@ -73,12 +84,15 @@ impl Group {
             for action in locator.poll_actions(machine, self.now) {
                 let (peer, direction) = match &action {
                     Action::Deliver(_) => {
-                        assert!(!locator.is_held(&KEY), "a fenced socket has got a frame");
-                        self.delivered_count += usize::from(machine.has_socket);
-                        self.reset_count += usize::from(!machine.has_socket);
+                        assert!(machine.has_socket && !locator.is_held(&KEY));
+                        self.delivered_count += 1;
                         continue;
                     }
-                    Action::Forward(peer, _) | Action::Ask(peer, _) => (peer, 0),
+                    Action::HandleOwnerless(..) => {
+                        self.reset_count += 1;
+                        continue;
+                    }
+                    Action::Forward(peer, ..) | Action::Ask(peer, _) => (peer, 0),
                     Action::Disown(peer, _) => (peer, 1),
                 };
                 self.queues[index][peer.0 as usize][direction].push_back(Message::Action(action));
@@ -103,7 +117,7 @@ impl Group {
         };
         let ((locator, machine), sender) = (&mut self.gateways[to], PeerId(from as u64));
         match message {
-            Message::Action(Action::Forward(_, frame)) => {
+            Message::Action(Action::Forward(.., frame)) => {
                 locator.route_frame(KEY, frame, Some(sender), machine);
             }
             Message::Action(Action::Ask(_, query)) => {
@@ -111,7 +125,7 @@ impl Group {
                 self.queues[to][from][1].push_back(Message::Answer(answer));
             }
             Message::Action(Action::Disown(_, key)) => locator.forget_owner(key, sender),
-            Message::Action(Action::Deliver(_)) => unreachable!(),
+            Message::Action(Action::Deliver(_) | Action::HandleOwnerless(..)) => unreachable!(),
             Message::Answer(answer) => locator.handle_answer(sender, answer, machine, self.now),
         }
         self.run_actions();
@@ -209,6 +223,24 @@ fn ended_flow_is_reset_once_every_peer_is_certain() {
     group.send_frame(2);
     group.deliver_all();
     assert_eq!(group.reset_count, 1);
+}
+
+#[test]
+fn search_ends_despite_a_lost_query_or_peer() {
+    for is_peer_lost in [false, true] {
+        let mut group = Group::new();
+        group.gateways[0].1.has_socket = false;
+        group.send_frame(2);
+        group.queues[2][1][0].clear();
+        group.deliver_all();
+        assert_eq!(group.reset_count, 0);
+        group.gateways[2].1.lost_peer_index = is_peer_lost.then_some(1);
+        group.now += RETRY_INTERVAL;
+        group.run_actions();
+        assert_eq!(group.queues[2][1][0].is_empty(), is_peer_lost);
+        group.deliver_all();
+        assert_eq!(group.reset_count, 1);
+    }
 }
 
 #[test]

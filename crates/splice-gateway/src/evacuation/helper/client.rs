@@ -3,6 +3,7 @@
 use std::{net::IpAddr, os::fd::OwnedFd, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use ipnet::IpNet;
 use splice_net_admin::{Flow, Steering, tcp::SocketRecord};
 use tokio::{
     task::spawn_blocking,
@@ -40,10 +41,29 @@ impl HelperClient {
         side: Side,
         ips: &[IpAddr],
     ) -> Result<Arc<Steering>> {
-        let mut descriptors =
-            self.send_call(Call::Open(side, ips.into()), None).await?.1.into_iter();
-        let (tap, keys) = descriptors.next().zip(descriptors.next()).context("no descriptors")?;
-        Ok(Arc::new(Steering { tap: tap.into(), keys, links: descriptors.collect() }))
+        self.request_steering(Call::Open(side, ips.into())).await
+    }
+
+    pub(in crate::evacuation) async fn open_shared_steering(
+        &self,
+        networks: &[IpNet],
+    ) -> Result<Arc<Steering>> {
+        self.request_steering(Call::ShareSteering(networks.into())).await
+    }
+
+    /// Lets a restarted helper keep `steering` attached if this process crashes.
+    pub(in crate::evacuation) async fn offer_shared_steering(
+        &self,
+        networks: &[IpNet],
+        steering: &Arc<Steering>,
+    ) -> Result<()> {
+        let links = steering.links.iter().map(OwnedFd::try_clone).collect::<Result<_, _>>()?;
+        let descriptors = Some((steering.clone(), Arc::new(links)));
+        self.send_call(Call::ShareSteering(networks.into()), descriptors).await.map(drop)
+    }
+
+    pub(in crate::evacuation) async fn run_route_hook(&self, should_announce: bool) -> Result<()> {
+        self.send_call(Call::RunRouteHook(should_announce), None).await.map(drop)
     }
 
     pub(in crate::evacuation) async fn close_steering(&self, routed_ips: &[IpAddr]) -> Result<()> {
@@ -102,6 +122,11 @@ impl HelperClient {
         sockets: Sockets<'_>,
     ) {
         self.repeat_batch_call(steering, sockets, || BatchCall::Discard).await;
+    }
+
+    async fn request_steering(&self, call: Call) -> Result<Arc<Steering>> {
+        let (_, descriptors) = self.send_call(call, None).await?;
+        Steering::from_descriptors(descriptors).map(Arc::new).context("no descriptors")
     }
 
     async fn repeat_batch_call(

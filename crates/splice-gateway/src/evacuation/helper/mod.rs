@@ -9,6 +9,7 @@ mod server;
 use std::{net::IpAddr, time::Duration};
 
 pub(super) use client::HelperClient;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 pub(crate) use server::run_helper;
 use splice_net_admin::{Flow, tcp::SocketRecord};
@@ -43,6 +44,11 @@ enum Call {
     RunHook(HookAction, Vec<IpAddr>),
     /// The descriptors are the TAP device, the keys, and then the sockets.
     Batch(Vec<Flow>, BatchCall),
+    /// Without descriptors, the answer brings those of the shared networks' `Steering`. Otherwise
+    /// they are the gateway's copy, which a restarted helper keeps.
+    ShareSteering(Vec<IpNet>),
+    /// `true` announces the shared networks, and `false` withdraws them.
+    RunRouteHook(bool),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use ipnet::IpNet;
 use serde_bytes::ByteBuf;
 use socket2::Socket;
 use splice_net_admin::{FenceTable, Flow, PendingAddresses, Steering, tcp, tcp::SocketRecord};
@@ -37,6 +38,8 @@ const PREALLOCATED_DESCRIPTOR_COUNT: u64 = 1 << 16;
 struct Helper<'a> {
     options: &'a EvacuationOptions,
     session: Option<Session>,
+    /// Outlives a crash of the gateway, whose kernel would otherwise reset other gateways' connections.
+    shared_steering: Option<Steering>,
 }
 
 /// Outlives a crash of the gateway, whose kernel would otherwise reset the moved connections.
@@ -56,7 +59,7 @@ pub(crate) async fn run_helper(config: &Config) -> Result<()> {
     let descriptor_count = splice_node::raise_descriptor_limit().min(PREALLOCATED_DESCRIPTOR_COUNT);
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_count as i32 - 1);
     options.check_lists()?;
-    let mut helper = Helper { options, session: None };
+    let mut helper = Helper { options, session: None, shared_steering: None };
     helper.check_capabilities()?;
     let (listener, _lock) = bind_listener(&config.data_directory)?;
     tracing::info!(options.interface, "the network helper is ready");
@@ -120,6 +123,17 @@ impl Helper<'_> {
                 }
             }
             Call::Batch(flows, call) => return self.run_batch_call(&flows, call, descriptors),
+            Call::ShareSteering(networks) => {
+                return Ok((Vec::new(), self.share_steering(&networks, descriptors)?));
+            }
+            Call::RunRouteHook(should_announce) => {
+                let verb = if should_announce { "announce" } else { "withdraw" };
+                for network in self.options.shared_networks.iter().map(IpNet::to_string) {
+                    let name = format!("evacuation.route_hook {verb} {network}");
+                    run_command(&name, &self.options.route_hook, [verb, &network]).await?;
+                    tracing::info!("ran {name}");
+                }
+            }
         }
         Ok(Default::default())
     }
@@ -135,17 +149,33 @@ impl Helper<'_> {
         let session = match self.session.take().filter(|it| it.side == side && it.ips == ips) {
             Some(session) => session,
             None => {
-                let (steering, pending) = match side {
+                let (mut steering, pending) = match side {
                     Side::Source => (self.attach_steering(&ips)?, Vec::new()),
                     Side::Target => (self.attach_steering(&[])?, self.add_routes(&ips)?),
                 };
+                let EvacuationOptions { interface, shared_networks, .. } = self.options;
+                if !shared_networks.is_empty() {
+                    steering.attach_shared_fence(interface, shared_networks)?;
+                }
                 Session { side, steering, _pending_addresses: pending, ips }
             }
         };
-        let Steering { tap, keys, links } = &self.session.insert(session).steering;
-        let descriptors =
-            [tap.as_fd(), keys.as_fd()].into_iter().chain(links.iter().map(AsFd::as_fd));
-        Ok(descriptors.map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?)
+        Ok(self.session.insert(session).steering.list_descriptors()?)
+    }
+
+    fn share_steering(&mut self, networks: &[IpNet], offer: Vec<OwnedFd>) -> Result<Vec<OwnedFd>> {
+        let EvacuationOptions { interface, shared_networks, .. } = self.options;
+        ensure!(
+            networks == shared_networks && !networks.is_empty(),
+            "its evacuation.shared_networks is {shared_networks:?}, and the gateway's is {networks:?}"
+        );
+        let is_request = offer.is_empty();
+        let steering = match self.shared_steering.take().or(Steering::from_descriptors(offer)) {
+            Some(steering) => steering,
+            None => Steering::attach_shared(interface, networks)?,
+        };
+        let steering = self.shared_steering.insert(steering);
+        Ok(if is_request { steering.list_descriptors()? } else { Vec::new() })
     }
 
     fn attach_steering(&self, steered_ips: &[IpAddr]) -> Result<Steering> {
@@ -168,20 +198,8 @@ impl Helper<'_> {
             HookAction::Add => ("add", true),
             HookAction::Remove => ("remove", false),
         };
-        let (hook, name) =
-            (&self.options.address_hook, format!("evacuation.address_hook {verb} {ip}"));
-        let mut command = Command::new(&hook[0]);
-        command
-            .args(&hook[1..])
-            .args([verb, &ip.to_string()])
-            .stdin(Stdio::null())
-            .kill_on_drop(true);
-        let output = (timeout(HOOK_TIMEOUT, command.output()).await)
-            .map_err(|_| anyhow!("{name} has not exited in {HOOK_TIMEOUT:?}"))?
-            .with_context(|| format!("cannot run {name}"))?;
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        let last_line = stderr.trim().lines().next_back().unwrap_or_default();
-        ensure!(output.status.success(), "{name} failed ({}): {last_line}", output.status);
+        let name = format!("evacuation.address_hook {verb} {ip}");
+        run_command(&name, &self.options.address_hook, [verb, &ip.to_string()]).await?;
         ensure!(
             self.options.list_own_ips()?.contains(&ip) == should_have_ip,
             "{name} has succeeded, but has not changed the machine's addresses"
@@ -204,7 +222,10 @@ impl Helper<'_> {
         for flow in imported_records.iter().filter_map(SocketRecord::get_flow).chain(flows.to_vec())
         {
             let ip = flow.public_address.ip();
-            ensure!(self.options.is_movable(&ip), "{ip} is outside evacuation.public_networks");
+            ensure!(
+                self.options.is_movable(&ip) || self.options.is_shared(&ip),
+                "{ip} is outside evacuation.public_networks and shared_networks"
+            );
         }
         let set_fenced = |is_fenced| {
             flows.iter().try_for_each(|&flow| FenceTable(keys.as_fd()).set_fenced(flow, is_fenced))
@@ -239,6 +260,19 @@ impl Helper<'_> {
         }
         Ok(Default::default())
     }
+}
+
+/// `name` describes the run in an error.
+async fn run_command(name: &str, hook: &[String], arguments: [&str; 2]) -> Result<()> {
+    let mut command = Command::new(&hook[0]);
+    command.args(&hook[1..]).args(arguments).stdin(Stdio::null()).kill_on_drop(true);
+    let output = (timeout(HOOK_TIMEOUT, command.output()).await)
+        .map_err(|_| anyhow!("{name} has not exited in {HOOK_TIMEOUT:?}"))?
+        .with_context(|| format!("cannot run {name}"))?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    let last_line = stderr.trim().lines().next_back().unwrap_or_default();
+    ensure!(output.status.success(), "{name} failed ({}): {last_line}", output.status);
+    Ok(())
 }
 
 /// A tunnel is never split, so the clients of a large one all wait for this.

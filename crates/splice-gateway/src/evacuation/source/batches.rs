@@ -16,6 +16,7 @@ use super::{
 use crate::evacuation::{
     Resources,
     messages::{Record, Request, TargetMessage},
+    shared::HeldFlows,
     worker::Batch,
 };
 
@@ -34,6 +35,7 @@ pub(super) enum Outcome {
 /// It may be cancelled once it has cleared `is_undecided`, which loses only what the target has lost.
 pub(super) async fn move_batch(
     batch: Batch,
+    held_flows: &mut HeldFlows,
     source: &mut Source,
     link: &Link,
     Resources { data_path, helper, .. }: &Resources,
@@ -42,6 +44,7 @@ pub(super) async fn move_batch(
     let flows = Vec::from_iter(batch.sockets.iter().filter_map(Flow::from_socket));
     let (steering, sockets) = (&link.steering, (&batch.sockets, &flows[..]));
     link.router.borrow_mut().freeze_keys(flows.iter().copied().map(RouteKey::Tcp));
+    held_flows.hold_connections(&flows);
     let result = match helper.export_sockets(steering, sockets).await {
         Ok(socket_records) => {
             offer_batch(attach_sockets(&batch, socket_records), source, link).await

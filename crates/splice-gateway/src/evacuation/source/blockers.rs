@@ -24,7 +24,7 @@ const MAX_LISTED_SERVICE_COUNT: usize = 10;
 
 /// Fills in the plan's addresses and the target's boot id. Returns the blockers.
 pub(super) async fn complete_plan(plan: &mut Plan, resources: &Resources) -> Vec<String> {
-    let Resources { data_path, options, helper } = resources;
+    let Resources { data_path, options, helper, shared } = resources;
     let own_ips = options.list_own_ips().map(|ips| plan.public_ips = ips);
     let deadline = Instant::now() + PROBE_TIMEOUT;
     let mut survey = run_survey(data_path).await;
@@ -36,6 +36,10 @@ pub(super) async fn complete_plan(plan: &mut Plan, resources: &Resources) -> Vec
     blockers.extend(describe_unconfirmed_services(&survey));
     if data_path.config.dns.is_enabled() {
         blockers.push("it serves DNS on its public address, and that cannot move yet".into());
+    }
+    if shared.is_some() && !data_path.activity.shared.is_attached() {
+        let error = data_path.activity.shared.get_error().unwrap_or_default();
+        blockers.push(format!("it does not steer evacuation.shared_networks yet: {error}"));
     }
     let greeting = link::check_target(plan, resources).await;
     let quic_count = data_path.admission.count_quic_clients();
@@ -62,8 +66,9 @@ pub(super) fn list_unmovable_connections(
     resources: &Resources,
 ) -> Vec<String> {
     let data_path = &resources.data_path;
-    let by_address = survey.client_counts.iter().filter(|(ip, _)| !ips.contains(ip)).map(|(ip, count)| {
-        format!("{count} connections use {ip}, which is not an address of this machine in evacuation.public_networks")
+    let is_moving = |ip| ips.contains(ip) || resources.options.is_shared(ip);
+    let by_address = survey.client_counts.iter().filter(|(ip, _)| !is_moving(*ip)).map(|(ip, count)| {
+        format!("{count} connections use {ip}, which is neither an address of this machine in evacuation.public_networks nor in shared_networks")
     });
     let mut blockers = Vec::from_iter(by_address);
     blockers.extend(outbound::list_blockers(resources, ips));

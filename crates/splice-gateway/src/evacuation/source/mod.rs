@@ -10,30 +10,51 @@ mod router;
 mod run;
 
 use std::{
-    cell::RefCell,
-    fs, io,
+    cell::{Cell, RefCell},
+    fmt, fs, io,
     net::{IpAddr, SocketAddr},
     path::PathBuf,
     rc::Rc,
     sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splice_api::{EvacuationCall, GatewayEvacuation, GatewayEvacuationState as State};
-use tokio::{sync::Mutex, task::spawn_local};
+use tokio::{sync::Mutex, task::spawn_local, time::sleep};
 
-use super::{Resources, activity::ActivityGuard};
+use super::{RETRY_INTERVAL, Resources, activity::ActivityGuard};
 use crate::Config;
 
 /// In the data directory, while moved connections may depend on this gateway's forwarding.
 const PLAN_FILE: &str = "evacuation.json";
+/// A batch in progress must end first.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Evacuations {
     resources: Rc<Resources>,
     latest: RefCell<Option<GatewayEvacuation>>,
     /// A repeated call waits for the checks of the first.
     start_lock: Mutex<()>,
+    cancellation: Cell<Cancellation>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Cancellation {
+    /// A running evacuation that can no longer be cancelled resets a request to this.
+    #[default]
+    None,
+    Requested,
+}
+
+#[derive(Debug)]
+struct Cancelled;
+
+impl fmt::Display for Cancelled {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("it was cancelled")
+    }
 }
 
 /// What a restarted process needs to continue an evacuation.
@@ -62,8 +83,12 @@ fn read_plan(config: &Config) -> Option<Plan> {
 impl Evacuations {
     /// Continues the evacuation of a process that has crashed, or removes what is left of one.
     pub(super) async fn restore(resources: Rc<Resources>) -> Rc<Self> {
-        let this =
-            Rc::new(Self { resources, latest: RefCell::default(), start_lock: Mutex::default() });
+        let this = Rc::new(Self {
+            resources,
+            latest: RefCell::default(),
+            start_lock: Mutex::default(),
+            cancellation: Cell::default(),
+        });
         let plan = read_plan(&this.resources.data_path.config);
         match plan.and_then(|plan| Some((this.acquire_activity(&plan).ok()?, plan))) {
             Some((guard, plan)) => this.clone().spawn_evacuation(plan, guard, true),
@@ -78,9 +103,11 @@ impl Evacuations {
         call: EvacuationCall,
     ) -> Option<GatewayEvacuation> {
         let _lock = self.start_lock.lock().await;
-        let is_running = self.latest.borrow().as_ref().is_some_and(|it| it.state == State::Running);
+        if call == EvacuationCall::Cancel {
+            return Some(self.cancel_evacuation().await);
+        }
         if let EvacuationCall::Start { target, target_address, dry_run } = call
-            && !is_running
+            && !self.is_running()
         {
             let source_boot_id = self.resources.data_path.settings.boot_id;
             let mut plan = Plan {
@@ -112,6 +139,46 @@ impl Evacuations {
             .map(|it| GatewayEvacuation { remaining_connection_count, ..it })
     }
 
+    fn is_running(&self) -> bool {
+        self.latest.borrow().as_ref().is_some_and(|it| it.state == State::Running)
+    }
+
+    /// Ends a running evacuation if it can, and lets the routes be announced again.
+    async fn cancel_evacuation(&self) -> GatewayEvacuation {
+        let deadline = Instant::now() + CANCELLATION_TIMEOUT;
+        self.cancellation.set(Cancellation::Requested);
+        if self.is_running() {
+            tracing::info!("cancelling the evacuation");
+        }
+        while self.is_running()
+            && self.cancellation.get() == Cancellation::Requested
+            && Instant::now() < deadline
+        {
+            sleep(RETRY_INTERVAL).await;
+        }
+        self.cancellation.set(Cancellation::None);
+        let status = self.latest.borrow().clone().unwrap_or_default();
+        if status.state == State::Running {
+            return status;
+        }
+        match self.resources.shared.iter().try_for_each(|shared| shared.set_evacuated(false)) {
+            Ok(()) => GatewayEvacuation { state: State::Cancelled, detail: None, ..status },
+            Err(error) => GatewayEvacuation {
+                state: State::Failed,
+                detail: Some(format!("{error:#}")),
+                ..status
+            },
+        }
+    }
+
+    fn set_evacuating(&self, is_evacuating: bool) {
+        let Resources { data_path, shared, .. } = &*self.resources;
+        data_path.activity.is_forwarding.store(is_evacuating, Relaxed);
+        data_path.activity.shared.update_values(|values| values.is_evacuating = is_evacuating);
+        data_path.recorder.metrics.evacuating.set(is_evacuating.into());
+        shared.iter().for_each(|shared| shared.can_accept_locally.set(true));
+    }
+
     fn acquire_activity(&self, plan: &Plan) -> Result<ActivityGuard> {
         self.resources
             .data_path
@@ -134,27 +201,49 @@ impl Evacuations {
     fn spawn_evacuation(self: Rc<Self>, plan: Plan, guard: ActivityGuard, is_resumed: bool) {
         tracing::info!(plan.target, ?plan.public_ips, is_resumed, "evacuating the gateway");
         self.latest.replace(Some(self.describe_plan(&plan, State::Running)));
-        self.resources.data_path.activity.is_forwarding.store(true, Relaxed);
+        self.set_evacuating(true);
         spawn_local(async move {
             let result = async {
                 self.save_plan(&plan).context("cannot write to data_directory")?;
                 run::run_evacuation(&self, &plan, is_resumed).await
             };
-            let error = result.await.err().map(|error| format!("{error:#}"));
+            let (state, label, error) = match result.await {
+                Ok(()) => (State::Succeeded, "succeeded", None),
+                Err(error) if error.is::<Cancelled>() => {
+                    (State::Cancelled, "cancelled", Some(error.to_string()))
+                }
+                Err(error) => (State::Failed, "failed", Some(format!("{error:#}"))),
+            };
+            self.resources
+                .data_path
+                .recorder
+                .metrics
+                .evacuations
+                .get_or_create(&[("result", label)])
+                .inc();
+            // The target may have had the only other route.
+            if let Some(shared) = self.resources.shared.as_ref().filter(|_| error.is_some())
+                && let Err(error) = shared.set_evacuated(false)
+            {
+                tracing::error!(error = format!("{error:#}"), "cannot announce the routes again");
+            }
             // A helper that does not run has no steering, and the file exists unless it was not written.
             let _ = self.resources.helper.close_steering(&[]).await;
             let _ = fs::remove_file(self.get_plan_file());
-            self.resources.data_path.activity.is_forwarding.store(false, Relaxed);
+            self.set_evacuating(false);
             drop(guard);
             self.update_status(|status| {
                 let connection_count = status.moved_connection_count;
                 match &error {
                     None => tracing::info!(connection_count, "evacuated the gateway"),
+                    Some(_) if state == State::Cancelled => {
+                        tracing::info!(connection_count, "cancelled the evacuation")
+                    }
                     Some(error) => {
                         tracing::error!(connection_count, error, "the evacuation has failed")
                     }
                 }
-                status.state = if error.is_some() { State::Failed } else { State::Succeeded };
+                status.state = state;
                 status.detail = error;
             });
         });

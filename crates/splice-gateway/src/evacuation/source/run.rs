@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use splice_gateway_core::evacuation::Source;
+use ipnet::IpNet;
+use splice_api::SharedRouteState;
+use splice_gateway_core::evacuation::{Source, locator::Holder};
 use splice_proto::outbound::GatewayContact;
 use tokio::{
     task::spawn_blocking,
@@ -16,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    Evacuations, Plan,
+    Cancellation, Cancelled, Evacuations, Plan,
     batches::{Outcome, move_batch},
     blockers::{describe_unconfirmed_services, list_unmovable_connections},
     datagrams::create_classifier,
@@ -30,6 +32,7 @@ use crate::evacuation::{
     helper::{HookAction, Side},
     messages::{Request, TargetMessage},
     outbound::SourceGuard,
+    shared::{HeldFlows, SharedRouter},
     worker::{Batch, run_survey},
 };
 
@@ -82,7 +85,14 @@ pub(super) async fn run_evacuation(
     let move_everything = async {
         let result = async {
             run.move_connections(&mut source, &is_batch_undecided).await?;
-            run.move_addresses().await;
+            if let Some(shared) = &resources.shared {
+                run.withdraw_routes(shared).await?;
+            }
+            if !plan.public_ips.is_empty() {
+                run.move_addresses().await;
+            }
+            run.wait_for_quiet().await?;
+            run.wait_for_reassignments().await;
             Ok(())
         };
         let result = result.await;
@@ -129,12 +139,13 @@ impl Run<'_> {
         if can_abandon() {
             // A client that has arrived since the first check is found here: later ones are steered.
             let survey = run_survey(data_path).await;
-            record_local_ports(&survey, &ips, &self.link);
+            record_local_ports(&survey, &ips, &self.link, self.resources);
             let blockers = list_unmovable_connections(&survey, &ips, self.resources);
             ensure!(blockers.is_empty(), "{}", blockers.join("; "));
         }
         let (mut worker_indexes, mut empty_since) = (Vec::new(), None);
         loop {
+            self.check_cancellation()?;
             let obstacle = match helper.ping_helper().await {
                 _ if self.link.is_target_silent() => {
                     Some(format!("gateway {} to answer", self.plan.target))
@@ -146,17 +157,28 @@ impl Run<'_> {
                 obstacle
             } else if let Some(index) = worker_indexes.pop() {
                 is_batch_undecided.set(true);
-                let batch = self.take_batch(index, &ips).await;
+                let mut held_flows = self.resources.create_held_flows(Holder::Source);
+                let batch = self.take_batch(index, &ips, &mut held_flows).await;
                 if batch.entries.is_empty() {
                     is_batch_undecided.set(false);
                     continue;
                 }
                 worker_indexes.insert(0, index);
                 let connection_count = batch.count_connections() as u64;
-                match move_batch(batch, source, &self.link, self.resources, is_batch_undecided)
-                    .await
-                {
+                let outcome = move_batch(
+                    batch,
+                    &mut held_flows,
+                    source,
+                    &self.link,
+                    self.resources,
+                    is_batch_undecided,
+                )
+                .await;
+                held_flows
+                    .release_flows(matches!(outcome, Outcome::Moved).then_some(&self.plan.target));
+                match outcome {
                     Outcome::Moved => self.evacuations.update_status(|status| {
+                        data_path.recorder.metrics.evacuated_connections.inc_by(connection_count);
                         status.moved_connection_count += connection_count;
                         status.detail = None;
                     }),
@@ -184,7 +206,12 @@ impl Run<'_> {
     }
 
     /// Returns an empty batch if nothing of the worker at `index` can move now.
-    async fn take_batch(&self, index: usize, ips: &Arc<[IpAddr]>) -> Batch {
+    async fn take_batch(
+        &self,
+        index: usize,
+        ips: &Arc<[IpAddr]>,
+        held_flows: &mut HeldFlows,
+    ) -> Batch {
         let data_path = &self.resources.data_path;
         if data_path.outbound.count_sessions() > 0 {
             let batch = Batch::take_sessions(self.resources, ips, BATCH_CLIENT_COUNT);
@@ -194,7 +221,9 @@ impl Run<'_> {
         } else if self.link.router.borrow().is_forwarding {
             self.link.send_request(Request::ReleaseOutboundIps);
         }
-        match take_flow_batch(data_path, index, ips.clone(), BATCH_CLIENT_COUNT, &self.link).await {
+        match take_flow_batch(data_path, index, ips, BATCH_CLIENT_COUNT, &self.link, held_flows)
+            .await
+        {
             Some(batch) => batch,
             None => {
                 Batch::take_from_worker(data_path, index, ips.clone(), BATCH_CLIENT_COUNT).await
@@ -217,7 +246,7 @@ impl Run<'_> {
             // Handshakes alone would never lead to a commit under a steady arrival of new ones.
             self.link.router.borrow_mut().is_forwarding = true;
         }
-        let port_count = record_local_ports(&survey, &ips, &self.link);
+        let port_count = record_local_ports(&survey, &ips, &self.link, self.resources);
         if client_count > 0 || tunnel_count > 0 || port_count > 0 {
             let causes = String::from_iter(blockers.iter().map(|blocker| format!("; {blocker}")));
             *empty_since = None;
@@ -225,10 +254,12 @@ impl Run<'_> {
                 "{client_count} connections, {port_count} UDP ports and {tunnel_count} tunnels{causes}"
             )));
         }
-        self.link.router.borrow_mut().can_accept_locally = false;
+        self.set_local_acceptance(false);
         self.link.update_quic_forwarding();
+        let mut networks = self.resources.options.shared_networks.clone();
+        networks.extend(ips.into_iter().map(IpNet::from));
         let kernel_count =
-            spawn_blocking(move || splice_net_admin::count_ownerless_sockets(&ips)).await??;
+            spawn_blocking(move || splice_net_admin::count_ownerless_sockets(&networks)).await??;
         // Those of another program, or of a client that has vanished, may last for minutes.
         let timeout = Duration::from_millis(data_path.config.timeouts.handshake_ms);
         let is_overdue = empty_since.get_or_insert_with(Instant::now).elapsed() > timeout;
@@ -236,13 +267,43 @@ impl Run<'_> {
         let is_empty = (kernel_count == 0 || is_overdue)
             && run_survey(data_path).await.core.tunnel_count + data_path.admission.count_clients()
                 == 0;
-        self.link.router.borrow_mut().can_accept_locally = !is_empty;
+        self.set_local_acceptance(!is_empty);
         Ok((!is_empty).then(|| format!("{kernel_count} opening or closing connections")))
+    }
+
+    /// Sets whether a new connection stays here if no other gateway can take it.
+    fn set_local_acceptance(&self, can_accept: bool) {
+        self.link.router.borrow_mut().can_accept_locally = can_accept;
+        self.resources.shared.iter().for_each(|it| it.can_accept_locally.set(can_accept));
+    }
+
+    /// A connection that has moved away from one of the gateway's own addresses needs the address to follow.
+    fn check_cancellation(&self) -> Result<()> {
+        let is_bound = self.link.router.borrow().is_forwarding && !self.plan.public_ips.is_empty();
+        match self.evacuations.cancellation.get() {
+            Cancellation::Requested if !is_bound => bail!(Cancelled),
+            Cancellation::Requested => self.evacuations.cancellation.set(Cancellation::None),
+            Cancellation::None => {}
+        }
+        Ok(())
+    }
+
+    async fn withdraw_routes(&self, shared: &SharedRouter) -> Result<()> {
+        shared.set_evacuated(true)?;
+        let state = shared.get_state();
+        while state.get_route_state() != SharedRouteState::Withdrawn {
+            self.check_cancellation()?;
+            self.evacuations.report_wait(
+                state.get_error().unwrap_or("evacuation.route_hook on this gateway".into()),
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Retries each step for as long as the target answers.
     async fn move_addresses(&self) {
-        let (Resources { data_path, helper, .. }, Plan { target, public_ips, .. }) =
+        let (Resources { helper, .. }, Plan { target, public_ips, .. }) =
             (self.resources, self.plan);
         self.evacuations.report_wait(format!("evacuation.address_hook on gateway {target}"));
         loop {
@@ -259,12 +320,31 @@ impl Run<'_> {
         while let Err(error) = helper.run_hook(HookAction::Remove, public_ips).await {
             self.wait_after_failure(error).await;
         }
-        self.evacuations.report_wait(format!("packets for {public_ips:?} to stop arriving here"));
+    }
+
+    /// Returns once the network sends no more packets of clients here.
+    async fn wait_for_quiet(&self) -> Result<()> {
+        let Resources { options, shared, .. } = self.resources;
+        let ips = self.plan.public_ips.iter().map(ToString::to_string);
+        let names =
+            Vec::from_iter(ips.chain(options.shared_networks.iter().map(ToString::to_string)));
+        self.evacuations
+            .report_wait(format!("packets for [{}] to stop arriving here", names.join(", ")));
         let hook_time = Instant::now();
-        self.wait_while(|| {
-            self.link.last_frame_time.get().max(hook_time).elapsed() < QUIET_DURATION
-        })
-        .await;
+        loop {
+            self.check_cancellation()?;
+            let shared_time = shared.as_ref().map_or(hook_time, |it| it.last_frame_time.get());
+            if hook_time.max(shared_time).max(self.link.last_frame_time.get()).elapsed()
+                >= QUIET_DURATION
+            {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_reassignments(&self) {
+        let (data_path, target) = (&self.resources.data_path, &self.plan.target);
         loop {
             match self.call_target(|| Request::CountReassignments).await {
                 TargetMessage::PendingReassignments(0) => break,

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use session::Session;
+use splice_api::SharedRouteState;
 use splice_net_admin::{Steering, classify_frame};
 use splice_peer::PeerConnection;
 use tokio::{
@@ -85,7 +86,9 @@ pub(super) async fn serve_source(
         let request = match message {
             SourceMessage::Packets(frames) => {
                 let is_moving = |frame: &[u8]| {
-                    classify_frame(frame).is_some_and(|(ip, _)| hello.public_ips.contains(&ip))
+                    classify_frame(frame).is_some_and(|(ip, _)| {
+                        hello.public_ips.contains(&ip) || resources.options.is_shared(&ip)
+                    })
                 };
                 frames.iter().filter(|it| is_moving(it)).for_each(|it| inject_frame(&steering, it));
                 continue;
@@ -176,9 +179,15 @@ async fn check_evacuation(
         ensure!(Instant::now() < deadline, "it has not applied map version {}", hello.map_version);
         sleep(RETRY_INTERVAL / 10).await;
     }
-    let is_registered = data_path.activity.peer_names.lock().iter().any(|name| name == source);
+    let is_registered = data_path.activity.peers.lock().iter().any(|peer| peer.name == source);
     ensure!(is_registered, "{source} is not a registered gateway of its group");
     ensure!(data_path.admission.is_accepting(), "it is draining or shutting down");
+    // So the shared networks keep a route when the source withdraws its own.
+    ensure!(
+        resources.shared.is_none()
+            || data_path.activity.shared.get_route_state() == SharedRouteState::Announced,
+        "it does not announce evacuation.shared_networks"
+    );
     for ip in &hello.public_ips {
         ensure!(
             options.is_movable(ip),

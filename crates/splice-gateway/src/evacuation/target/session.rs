@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use socket2::SockRef;
 use splice_gateway_core::{
     BudgetReservation,
-    evacuation::{Target, TargetAction},
+    evacuation::{Target, TargetAction, locator::Holder},
 };
 use splice_net_admin::{
     Flow, Steering,
@@ -21,6 +21,7 @@ use crate::evacuation::{
     helper::{HookAction, Side},
     messages::{Hello, Record, Request, TargetMessage},
     outbound::TargetGuard,
+    shared::HeldFlows,
     worker::{Batch, Entry, run_survey},
 };
 
@@ -50,6 +51,7 @@ struct StagedBatch {
     batch: Batch,
     flows: Vec<Flow>,
     socket_records: Vec<SocketRecord>,
+    held_flows: HeldFlows,
 }
 
 impl Session {
@@ -164,8 +166,9 @@ impl Session {
     async fn stage_batch(
         &self,
         records: Vec<(Record, Vec<SocketRecord>)>,
-        Resources { data_path, helper, .. }: &Resources,
+        resources: &Resources,
     ) -> Result<StagedBatch> {
+        let Resources { data_path, options, helper, .. } = resources;
         ensure!(data_path.admission.is_accepting(), "it is draining or shutting down");
         let (mut entries, mut socket_records) = (Vec::new(), Vec::new());
         for (record, sockets) in records {
@@ -182,9 +185,14 @@ impl Session {
         );
         let flows = Vec::from_iter(socket_records.iter().filter_map(SocketRecord::get_flow));
         for ip in flows.iter().map(|flow| flow.public_address.ip()) {
-            ensure!(self.ips.contains(&ip), "a connection uses {ip}, which does not move");
+            ensure!(
+                self.ips.contains(&ip) || options.is_shared(&ip),
+                "a connection uses {ip}, which does not move"
+            );
         }
         helper.ping_helper().await?;
+        let mut held_flows = resources.create_held_flows(Holder::Target);
+        held_flows.hold_connections(&flows);
         let keepalive_interval = Duration::from_millis(data_path.config.timeouts.keepalive_ms);
         match helper
             .import_sockets(&self.steering, &flows, socket_records.clone(), keepalive_interval)
@@ -194,6 +202,7 @@ impl Session {
                 batch: Batch { entries, sockets: sockets.into() },
                 flows,
                 socket_records,
+                held_flows,
             }),
             Err(error) => {
                 helper.discard_sockets(&self.steering, (&Arc::default(), &flows)).await;
@@ -207,7 +216,7 @@ impl Session {
         staged: StagedBatch,
         Resources { data_path, helper, .. }: &Resources,
     ) {
-        let StagedBatch { batch, flows, socket_records } = staged;
+        let StagedBatch { batch, flows, socket_records, held_flows } = staged;
         let window_probes = socket_records.iter().map(SocketRecord::has_unsent_output).collect();
         helper.resume_sockets(&self.steering, (&batch.sockets, &flows), window_probes).await;
         let sockets =
@@ -217,13 +226,14 @@ impl Session {
                 tracing::error!(%error, flow = ?record.get_flow(), "cannot restore a connection's output");
             }
         }
+        drop(held_flows);
         self.connection_count += batch.count_connections();
         batch.give_to_workers(data_path).await;
     }
 
     async fn discard_batch(&self, staged: Option<StagedBatch>, resources: &Resources) {
-        if let Some(StagedBatch { batch, flows, .. }) = staged {
-            resources.helper.discard_sockets(&self.steering, (&batch.sockets, &flows)).await;
+        if let Some(StagedBatch { batch, flows, .. }) = &staged {
+            resources.helper.discard_sockets(&self.steering, (&batch.sockets, flows)).await;
         }
     }
 }

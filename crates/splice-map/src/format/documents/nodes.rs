@@ -219,6 +219,17 @@ define_layouts! {
     struct GatewayAddressing {
         movable_ips: Vec<std::net::IpAddr>,
         is_evacuating: bool,
+        shared_networks: Vec<ipnet::IpNet>,
+        is_steering: bool,
+        #[serde(with = "As::<Stored>")]
+        route_state: SharedRouteState,
+        route_error: Option<String>,
+    }
+
+    enum SharedRouteState {
+        Pending,
+        Announced,
+        Withdrawn,
     }
 
     struct ListenError {

@@ -45,6 +45,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     status.gateways.iter().for_each(|gateway| list.check_gateway(gateway, map));
     list.check_groups(&status.gateways, map);
     list.check_movable_ips(&status.gateways);
+    list.check_shared_routes(&status.gateways);
     status.hosts.iter().for_each(|host| list.check_host(host));
     list.check_services(status, map);
     list.check_replicas(observation);

@@ -1,12 +1,34 @@
-//! The problems with the public addresses that evacuations move.
+//! The problems with the public addresses that evacuations move or withdraw.
 
 use std::collections::BTreeMap;
 
-use splice_api::{Gateway, GatewayAddressing, ProblemKind, Severity::Critical};
+use splice_api::{
+    Gateway, GatewayAddressing, ProblemKind,
+    Severity::{Critical, Warning},
+    SharedRouteState,
+};
 
 use super::ProblemList;
 
 impl ProblemList {
+    pub(super) fn check_shared_routes(&mut self, gateways: &[Gateway]) {
+        for (Gateway { name, .. }, addressing) in iter_addressings(gateways) {
+            let (severity, message) = match (addressing.route_state, &addressing.route_error) {
+                (_, Some(error)) => {
+                    (Critical, format!("gateway {name} cannot set up its shared networks: {error}"))
+                }
+                (SharedRouteState::Withdrawn, None) => (
+                    Warning,
+                    format!(
+                        "gateway {name} is evacuated: `splice gateway uncordon {name}` announces its routes"
+                    ),
+                ),
+                _ => continue,
+            };
+            self.add_problem(severity, ProblemKind::RouteNotAnnounced, name, message);
+        }
+    }
+
     pub(super) fn check_movable_ips(&mut self, gateways: &[Gateway]) {
         let mut first_owners = BTreeMap::new();
         for (Gateway { name, .. }, addressing) in iter_addressings(gateways) {
