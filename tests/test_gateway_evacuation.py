@@ -179,9 +179,9 @@ def test_runbook_patches_every_gateway_and_host_without_a_reset(tmp_path: Path) 
             await asyncio.to_thread(patch_machines)
         assert load.reset_ports == other.reset_ports == set()
 
-    with run_evacuation_lab(
-        tmp_path, "--gateways=3", "--hosts=3", "--outbound-addresses"
-    ) as machines:
+    # The stalled client reads nothing for as long as the runbook takes.
+    options = "--outbound-addresses", "--set=gateway.timeouts.linger_ms=600000"
+    with run_evacuation_lab(tmp_path, "--gateways=3", "--hosts=3", *options) as machines:
         lab, ledgers = machines.lab, machines.create_ledgers(3)
         udp_port = lab.create_service("game", "udp")["udp"]
         first_ip, _, last_ip = public_ips = [gateway.public_ip for gateway in lab.gateways]

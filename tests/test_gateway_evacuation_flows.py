@@ -17,7 +17,8 @@ from udp_clients import Player, ReroutedPlayer, run_players
 
 @pytest.fixture
 def machines(tmp_path: Path) -> Iterator[EvacuationLab]:
-    with run_evacuation_lab(tmp_path, "--hosts=2") as machines:
+    options = "--hosts=2", "--set=gateway.udp.idle_timeout_ms=600000"
+    with run_evacuation_lab(tmp_path, *options) as machines:
         yield machines
 
 
@@ -31,10 +32,8 @@ def test_flows_continue_through_evacuations_and_moves(machines: EvacuationLab) -
     public_ip, newcomers = source.public_ip, list[Player]()
     ports = [lab.create_service(f"game-{index}", "udp")["udp"] for index in range(3)]
     with contextlib.ExitStack() as stack:
-        fragmenting = stack.enter_context(Player(public_ip, ports[0]))
         with (
             run_players([(public_ip, port) for port in ports] * 2, ReroutedPlayer),
-            repeat_in_thread(lambda: fragmenting.exchange(os.urandom(16_000)), 0.002),
             repeat_in_thread(start_flow, 0.02),
             repeat_in_thread(lambda: lab.run_command("move", "game-0"), 0.2),
         ):
@@ -46,6 +45,24 @@ def test_flows_continue_through_evacuations_and_moves(machines: EvacuationLab) -
                 source, target = target, source
         for player in newcomers:
             player.exchange()
+
+
+def test_datagrams_of_a_frozen_port_arrive_in_order_and_reassembled(
+    machines: EvacuationLab,
+) -> None:
+    """They are sent while the route is stable: its change could separate a datagram's fragments."""
+
+    def send_requests() -> None:
+        for request in requests:
+            player.socket.send(request)
+
+    lab, source = machines.lab, machines.lab.gateways[0]
+    requests = [os.urandom(length) for length in (10, 16_000, 0, 3000, 10)]
+    with Player(source.public_ip, lab.create_service("game", "udp")["udp"]) as player:
+        player.exchange()
+        with intercept_helper(source, Phase(True, BATCH, 1), send_requests):
+            lab.run_command("gateway", "evacuate", source.name)
+        player.check_replies(requests)
 
 
 def test_abandoned_evacuation_loses_no_datagram(machines: EvacuationLab) -> None:
