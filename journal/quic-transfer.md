@@ -30,7 +30,7 @@ The first version exported QUIC tunnels inside the upgrade's freeze, beside thos
 with enough connections would have exceeded `timeouts.upgrade_ms`. It also needed a second record, for connections whose handshake ended after the commit.
 The second version leaves them in the replaced process at the commit, as before, and then moves a batch at a time. It costs a new link for each tunnel.
 
-Each row is one run of `workloads/gateway-upgrade.toml` with 5,000 raw QUIC clients, four workers and three upgrades, on a **debug build** with a load average of 100 to 190
+Each pair of stalls is one run of `workloads/gateway-upgrade.toml` with 5,000 raw QUIC clients, four workers and three upgrades, on a **debug build** with a load average of 100 to 190
 on 32 vCPUs. No run had a reset or a wrong byte.
 
 | design | freeze, ms | the old process exits after | QUIC stall p50 / p99, ms |
@@ -38,9 +38,13 @@ on 32 vCPUs. No run had a reset or a wrong byte.
 | They stay behind | 3 to 4 | its last client | 10 / 21 |
 | Inside the freeze | 527 to 627 | not recorded | 655 / 1,196 |
 | In batches | 4 to 7 | 1.9 to 2.3 s | 148 / 1,180, and 272 / 1,720 under `perf` |
+| In batches, SHA-256 optimized | 3 to 10 | 1.0 to 1.7 s | 52 / 490, and 77 / 758 |
+| The same, each batch waits for the previous import (chosen; load average 260) | 3 to 8 | 4.6 to 5.8 s | 13 / 428, and 14 / 354 |
 
 The same clients in `workloads/gateway-evacuation.toml` moved in 6.0 s (2,489) and 8.7 s (4,962), with a stall of 36 / 481 ms.
 These stalls only bound the product's. The top of the workers' profile was unoptimized SHA-256, of which an import needs about 35 HMACs for its keys and new IDs.
+Optimizing it showed a second cause: the next batch was requested before the last was imported, so tunnels stalled in the workers' mailboxes.
+A release build on an idle machine is still to be measured, and the workload's goal of a 100 ms p99 is **not confirmed** for QUIC clients.
 
 ## Traps
 

@@ -17,11 +17,12 @@ class QuicRound(Round):
 
     min_survivor_count: int | None = None
 
-    def start_fault(self, fault: str, victim: Node, phase_name: str) -> None:
+    def end_fault(self, fault: str, victim: Node) -> None:
+        # The gauge is sampled, so it is read when no connection has moved for a while.
         if fault == "kill":
             other = self.target if victim is self.source else self.source
             self.min_survivor_count = count_connections(other)
-        super().start_fault(fault, victim, phase_name)
+        super().end_fault(fault, victim)
 
 
 def run_fault_round(

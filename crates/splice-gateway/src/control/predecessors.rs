@@ -9,12 +9,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
+use serde_bytes::ByteBuf;
 use splice_gateway_core::upgrade::{ProcessSummary, ProcessTable};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     data_path::DataPath,
     descriptors::ImportedDescriptors,
+    evacuation::run_task,
     quic::{self, ForwardingTarget},
     upgrade::{
         Channel,
@@ -28,6 +30,8 @@ const LAG_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// An upgrade waits this long for a stopped predecessor's QUIC tunnels.
 const QUIC_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The predecessor's reports, which confirm fences, wait meanwhile.
+const MAX_QUIC_BATCH_DELAY: Duration = Duration::from_millis(100);
 
 /// The channels to those processes.
 pub(super) struct Predecessors {
@@ -145,8 +149,7 @@ impl Predecessors {
             match timeout(LAG_WARNING_INTERVAL, process.channel.wait_for_message()).await {
                 Ok(Err(error)) if Channel::is_closed_error(&error) => break,
                 Ok(result) => {
-                    if let Err(error) = result.and_then(|report| self.apply_report(process, report))
-                    {
+                    if let Err(error) = async { self.apply_report(process, result?).await }.await {
                         tracing::warn!(pid, %error, "cannot apply a predecessor's report");
                         sleep(RETRY_INTERVAL).await;
                     }
@@ -168,7 +171,7 @@ impl Predecessors {
         self.publish_processes();
     }
 
-    fn apply_report(
+    async fn apply_report(
         &self,
         process: &PredecessorChannel,
         (report, mut descriptors): (Report, ImportedDescriptors),
@@ -193,20 +196,37 @@ impl Predecessors {
                 self.data_path.recorder.events.add_events(events);
             }
             Report::QuicTunnels(states) => {
-                for error in states.iter().filter_map(|it| self.add_quic_tunnel(it).err()) {
-                    tracing::warn!(%error, "cannot continue a predecessor's QUIC connections");
-                }
+                self.add_quic_tunnels(&states, process).await;
                 self.request_quic_tunnels(process);
             }
         }
         Ok(())
     }
 
-    fn add_quic_tunnel(&self, state: &[u8]) -> Result<()> {
+    /// Confirms a batch, and returns when the workers can take the next one. Tunnels that were
+    /// requested sooner would stall in their mailboxes. If it is cancelled, the next summary continues.
+    async fn add_quic_tunnels(&self, states: &[ByteBuf], process: &PredecessorChannel) {
+        let (start_time, mut imports) = (Instant::now(), Vec::new());
+        for state in states {
+            match self.add_quic_tunnel(state) {
+                Ok(worker_index) => imports.push(run_task(&self.data_path, worker_index, |_| {})),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot continue a predecessor's QUIC connections")
+                }
+            }
+        }
+        process.has_quic_request.set(false);
+        process.send_directive(&Directive::PassQuicTunnels(None));
+        join_all(imports).await;
+        // The workers need about as long again for the links and the new connection IDs.
+        sleep(start_time.elapsed().min(MAX_QUIC_BATCH_DELAY)).await;
+    }
+
+    /// Returns the index of the worker that imports the tunnel.
+    fn add_quic_tunnel(&self, state: &[u8]) -> Result<usize> {
         let state: quic::TunnelState = postcard::from_bytes_exact(state)?;
         let service = self.data_path.directory.get_service(state.backend.service_id);
-        self.data_path.quic.add_tunnel(state, &service.context("their service was deleted")?);
-        Ok(())
+        Ok(self.data_path.quic.add_tunnel(state, &service.context("their service was deleted")?))
     }
 
     /// Confirms the last batch of `process`. Asks for another, unless this process drains.
