@@ -62,11 +62,13 @@ class QuicLines(QuicConnectionProtocol):
 
 
 @contextlib.asynccontextmanager
-async def open_quic_transport(ledger: Ledger, ip: str, kind: str) -> AsyncIterator[Transport]:
+async def open_quic_transport(
+    ledger: Ledger, ip: str, kind: str, protocol: type[QuicLines] = QuicLines
+) -> AsyncIterator[Transport]:
     configuration = QuicConfiguration(alpn_protocols=[QUIC_ALPN], max_datagram_frame_size=1500)
     configuration.server_name, configuration.cafile = "localhost", ledger.ca_file
     async with connect_quic(
-        ip, ledger.ports["quic"], configuration=configuration, create_protocol=QuicLines
+        ip, ledger.ports["quic"], configuration=configuration, create_protocol=protocol
     ) as connection:
         assert isinstance(connection, QuicLines)
         send_message = connection.send_line if kind == "quic" else connection.send_datagram

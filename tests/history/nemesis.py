@@ -60,8 +60,9 @@ class Nemesis:
             if exited := [it.name for it in self.lab.nodes if not is_process_running(it.pid)]:
                 raise AssertionError(f"{exited} exited without a fault")
             self.workload.wait_for_recovery()
+            recovery_time = time.monotonic()
             for injection in injections:
-                injection.fault.recovery_time = time.monotonic()
+                injection.fault.recovery_time = recovery_time
 
     @contextlib.contextmanager
     def lock_nodes(self, nodes: Sequence[Node]) -> Iterator[None]:
@@ -186,7 +187,7 @@ class Injection:
 
     def kill_holder(self) -> None:
         name = self.generator.choice(list(self.record.services))
-        for service in self.nemesis.workload.read_services(self.nemesis.leader):
+        for service in self.nemesis.workload.last_services:
             if service["name"] == name and (holder := service["holder"]):
                 self.fault.lost_services = [name]
                 host_pids = self.nemesis.list_host_pids([self.lab.get_node(holder["host"])])

@@ -16,13 +16,16 @@ from faults.history import RouteVersion
 from faults.load import BackloggedClient, Client, Load, UdpClient
 from faults.service import LedgerService, RecordedService
 from forwarded_server import SYSTEM_PYTHON
+from history.clients import BufferedUdpClient, enable_quic_batching
 from history.outbound import RecordingDestination
 from history.record import Record, ServiceRecord, View
 from lab import Lab
 from ledger_clients import SCHEMES
-from sidecar_commands import wrap_in_sidecar
+from sidecar_commands import SDK_DIRECTORY, wrap_in_sidecar
 
 RECOVERY_TIMEOUT_S = 150
+PYTHON_PATH = f"{Path(__file__).parent.parent}:{SDK_DIRECTORY / 'python/src'}"
+PYTHON_MODULE_COMMAND = ["env", f"PYTHONPATH={PYTHON_PATH}", SYSTEM_PYTHON, "-B", "-m"]
 # A process image gets a WebSocket's HTTP bytes, which image_server.py does not speak.
 IMAGE_SCHEMES = ("tcp", "quic", "tls")
 # docs/udp.md: a gateway records its flows in the map four times a second.
@@ -37,15 +40,19 @@ class Workload:
         self.generator = random.Random(f"{seed}/moves")
         self.addresses = [dataclasses.replace(it, name=it.public_ip) for it in lab.gateways[:-1]]
         self.services: list[LedgerService] = []
+        self.last_services: list[Any] = []
+        enable_quic_batching()
         self.load = Load((), has_short_lived_clients=False)
         for name in ("image-1", "image-2", "image-udp"):
-            path = f"PYTHONPATH={Path(__file__).parent.parent}"
-            server = ["env", path, SYSTEM_PYTHON, "-B", "-m", "history.image_server", name]
+            server = [*PYTHON_MODULE_COMMAND, "history.image_server", name]
             server += map(str, destination.address)
             command = wrap_in_sidecar(server, "--forward", "127.0.0.1:0")
             self._add_service(LedgerService(lab, name, command, is_udp="udp" in name))
-        for name in ("recorded", "recorded-udp", "replicated-python"):
+        for name in ("recorded", "recorded-udp"):
             self._add_service(RecordedService(lab, name, is_udp="udp" in name))
+        for name in ("hooks", "replicated-hooks"):
+            server = [*PYTHON_MODULE_COMMAND, "history.hooks_service", str(lab.directory)]
+            self._add_service(LedgerService(lab, name, wrap_in_sidecar(server)))
         for name in ("replicated", "replicated-udp"):
             self._add_service(LedgerService(lab, name, is_udp="udp" in name))
 
@@ -59,7 +66,7 @@ class Workload:
         )
         clients, other_address = self.load.clients, self.addresses[len(self.services) % 3]
         if service.is_udp:
-            clients += [UdpClient(service, "udp", address) for address in self.addresses]
+            clients += [BufferedUdpClient(service, "udp", address) for address in self.addresses]
             clients.append(UdpClient(service, "udp", other_address, is_short_lived=True))
             return
         schemes = itertools.cycle(IMAGE_SCHEMES if is_image else SCHEMES[::-1])
@@ -87,6 +94,7 @@ class Workload:
         except (OSError, http.client.HTTPException):
             return []
         services = [it for it in services if it["name"] in self.record.services]
+        self.last_services = services
         for it in services:
             route = RouteVersion(*(it[key] for key in RouteVersion._fields))
             hosts = [it[role]["host"] for role in ("holder", "target") if it[role]]
