@@ -26,3 +26,40 @@ Its `[small]` table ran once through `bench prepare`, `machine`, `driver` and `m
 8 failovers, none needless, a failover p99 of 1,303 ms, protection after 4.1 s, and 12 of 12 moves of unmodified servers.
 
 On several machines, `zone_crash` stops the zone's processes. Their kernels still acknowledge TCP segments, which a machine without power would not.
+
+## The run
+
+One run, seed 1, of a release build of `acb04f2e` with affinity and three workers on each gateway. It held 166 virtual machines for 10 minutes, or 119 core-hours.
+Six or seven agents shared each host machine. The network was a mesh of software tunnels with an MTU of 60,000 bytes and a round trip of at least 3 ms, whose CPU time the machines paid.
+The traffic was the workload's thin profile: 72.7 million messages in all.
+
+**The answer is no.** No byte was wrong in 8.26 GiB, and control's history was linearizable. But the run failed gates 3 and 5, and was invalid by the generator's lag (p99 6.9 ms against 5).
+
+| figure | result | target |
+|---|---|---|
+| Replicated services that lost their state | **1** of 4,000 | 0 |
+| Unexcused resets | **26,664** of 2,017,166 connections | 0 |
+| Failovers | 1,446, of which **126** were needless | none needless |
+| Recovery of clients on live gateways | p50 111 ms, p99 **5.3 s** | p99 1.5 s |
+| The lost gateways' clients, from their first retry | p50 131 ms, p99 **10.7 s** | p99 2 s |
+| Longest time without a replica | 27.8 s | 120 s |
+| Election, and the zone's fence command | after 1.1 s, and after 22.6 s | 30 s for the restart |
+| Moves of replicated services, and of unmodified servers | 500 of 500 after 40 retries, and 60 of 60 | all |
+
+**The lost service.** It moved into the doomed zone 2.8 s before the loss. At 0.9 s before it, its new replica did not hear the holder, and control replaced
+that replica. The replacement had started, but had no checkpoint when the zone stopped. The service restarted empty after the fence, and 729 connections were reset.
+P9 allows that, since the service was unprotected. The fault is that it was unprotected without a failure.
+
+**The 200 ms timeout is too short for this network, with or without a zone's loss.** Holders asked to drop a live replica for 92 services before any client had connected, 136 during
+the ramp, 29 in the ten seconds before the loss, and 871 after the first seven seconds of the repair. 42 failovers preceded the loss. Each such drop starts a new copy, which adds to the congestion.
+Stolen time was 5% of the busy time on the median host, and 34% on the worst; on gateways 5% and 48%.
+
+**The resets.** 19,189 are the generator's own, after 5 s without a reply, and 6,746 are failed dials, most of them QUIC handshakes that the gateway closed. 729 belong to the lost service. The first was 30 s into the ramp,
+40 s before the fault, so they do not all come from the zone. They were not traced further. 1,320 failovers were committed 2.4 to 4.1 s after the loss, although a leader existed after 1.1 s. With 200 services on one machine, the p99 is 1.4 s. That was not profiled either.
+
+**Unlike processors were not tested.** Every machine had the same AMD EPYC model. Three of them, one a host machine, ran Linux 6.18 and the others 7.3.
+
+## What follows
+
+A timer alone cannot tell a slow path from a dead peer. A holder should drop its replica only on evidence that the replica's host is gone, as a failover should need for the holder's.
+Until then, a replica that was replaced while its host lived could be kept until its successor has a checkpoint, but it is stale once the holder has sent ungated output, so it would not have saved this service.
