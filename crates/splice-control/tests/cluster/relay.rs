@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 use splice_api::{
-    AgentView, ErrorCode, InstanceReport, RelayAccess, RelayToken, Service, WatchEvent, path,
+    AgentView, ErrorCode, InstanceReport, InstanceView, RelayAccess, RelayToken, Service,
+    WatchEvent, path,
 };
 use splice_client::{ControlClient, Error, bind_relay_socket, serve_relay};
 use splice_identity::Authority;
@@ -113,4 +115,30 @@ async fn instance_calls_directly_if_the_relay_is_absent_hung_or_refused() {
         assert_eq!(get_error_code(request.send_for_bytes().await), ErrorCode::Forbidden);
     }
     assert!(has_holder(&cluster).await);
+}
+
+#[tokio::test]
+async fn instances_at_the_descriptor_limit_leave_room_for_agents_relays_and_storage() {
+    const DESCRIPTOR_LIMIT: u64 = 200;
+    let cluster = Cluster::start(1).await;
+    let instance_id = launch_instance(&cluster, &cluster.create_client("agent/host")).await;
+    let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT), maximum: Some(DESCRIPTOR_LIMIT) };
+    prlimit(Some(cluster.nodes[0].get_pid()), Resource::Nofile, limit).unwrap();
+    let identity = format!("instance/{instance_id}/{instance_id}");
+    let watch_directly =
+        |_| cluster.create_client(&identity).watch::<InstanceView>(path::INSTANCE_WATCH);
+    let _watches: Vec<_> = (0..DESCRIPTOR_LIMIT).map(watch_directly).collect();
+    let is_full = async || cluster.nodes[0].read_metric("watchers").await >= 80.0;
+    wait_until("the instances' share of the descriptors", is_full).await;
+
+    let (_directory, access) = spawn_relay(cluster.create_client("agent/host"));
+    let client = create_foreign_instance(&cluster, instance_id, &access);
+    wait_until("a relayed report", async || report_ready(&client).await.is_ok()).await;
+    // These cause a snapshot, which opens files.
+    let operator = cluster.create_client("operator/new");
+    for index in 0..60 {
+        create_service(&operator, &format!("service-{index}")).await.unwrap();
+    }
+    assert!(has_holder(&cluster).await);
+    assert!(cluster.nodes[0].read_metric("watchers").await < 104.0);
 }

@@ -983,3 +983,23 @@ fn move_of_a_finished_service_keeps_its_replica() {
         assert_eq!(fleet.get_status().moves, []);
     }
 }
+
+#[test]
+fn burst_of_failovers_defers_a_launch_for_at_most_two_seconds() {
+    for (failover_count, expected_delays_ms) in [(255, 0..1_000), (256, 1_500..3_000)] {
+        let mut fleet = Fleet::with_hosts(12, SchedulerConfig::default());
+        create_services(&mut fleet, failover_count, None);
+        run_until_protected(&mut fleet);
+        for index in 0..failover_count {
+            let (_, Placement { instance_id, epoch, .. }) = get_pair(&fleet, &format!("s{index}"));
+            fleet.report(instance_id, InstanceReport::HolderLost { epoch });
+        }
+        fleet.apply(Command::CreateService(build_replicated_spec(failover_count))).unwrap();
+        let (start_ms, instance_count) = (fleet.now_ms, fleet.list_instances().len());
+        while fleet.list_instances().len() == instance_count && fleet.now_ms < start_ms + 5_000 {
+            fleet.tick();
+        }
+        let delay_ms = fleet.now_ms - start_ms;
+        assert!(expected_delays_ms.contains(&delay_ms), "{failover_count}: {delay_ms} ms");
+    }
+}
