@@ -111,6 +111,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Gateways with delayed control traffic](control-delay.md)
 - [Control nodes under a reconnection storm](control-overload.md)
 - [Control throughput and watch fan-out](control-throughput.md)
+- [Control at five fleets](control-scale.md)
 - [A control node's memory in the soak](control-memory.md)
 - [The control node's imports](control-modules.md)
 - [Changing the control plane's formats after a release](stored-formats.md)
