@@ -1,17 +1,26 @@
-"""Clients that keep up with their input on an overloaded machine."""
+"""Variants of the fault tests' clients, for long runs on an overloaded machine."""
 
 import asyncio
 import contextlib
 import functools
+import random
 import socket
 
 from aioquic.quic.connection import NetworkAddress
 
 from faults.history import Session
-from faults.load import UdpClient
-from faults.transports import TRANSPORT_OPENERS, QuicLines, open_quic_transport
+from faults.load import BackloggedClient, Client, UdpClient
+from faults.transports import TRANSPORT_OPENERS, QuicLines, Transport, open_quic_transport
 
 SO_RCVBUFFORCE = 33
+
+
+class SlowClient(BackloggedClient):
+    """Reads its large replies after a delay, so that every round finds some full sockets."""
+
+    async def _receive_messages(self, session: Session, transport: Transport) -> None:
+        await asyncio.sleep(random.Random(session.name).uniform(5, 20))
+        await Client._receive_messages(self, session, transport)
 
 
 class BufferedUdpClient(UdpClient):

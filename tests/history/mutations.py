@@ -151,10 +151,12 @@ MUTATIONS: list[tuple[Mutation, str, checks.Check]] = [
 
 def run_mutations(record: Record) -> bool:
     """Return whether each mutation is detected. `record` must have no violation."""
-    missed = []
-    for mutate, name, check in MUTATIONS:
+    missed, parts = [], {}
+    for name in {name for _, name, _ in MUTATIONS}:
         part = dataclasses.replace(record, services={name: record.services[name]})
-        copy = pickle.loads(pickle.dumps(part))
+        parts[name] = pickle.dumps(part)
+    for mutate, name, check in MUTATIONS:
+        copy = pickle.loads(parts[name])
         mutate(copy, copy.services[name])
         if not any(check(copy, copy.services[name])):
             missed.append(f"{mutate.__name__} of {name}")

@@ -13,10 +13,10 @@ from typing import Any
 
 from cluster import LEDGER_COMMAND, Node, wait_until
 from faults.history import RouteVersion
-from faults.load import BackloggedClient, Client, Load, UdpClient
+from faults.load import Client, Load, UdpClient
 from faults.service import LedgerService, RecordedService
 from forwarded_server import SYSTEM_PYTHON
-from history.clients import BufferedUdpClient, enable_quic_batching
+from history.clients import BufferedUdpClient, SlowClient, enable_quic_batching
 from history.outbound import RecordingDestination
 from history.record import Record, ServiceRecord, View
 from lab import Lab
@@ -71,7 +71,7 @@ class Workload:
             return
         schemes = itertools.cycle(IMAGE_SCHEMES if is_image else SCHEMES[::-1])
         clients += [Client(service, next(schemes), it) for it in self.addresses for _ in range(2)]
-        clients.append(BackloggedClient(service, "small_buffer", other_address))
+        clients.append(SlowClient(service, "small_buffer", other_address))
         clients.append(Client(service, next(schemes), other_address, is_short_lived=True))
 
     def request_move(self) -> None:
