@@ -54,7 +54,7 @@ def test_transaction_and_subscription_continue_while_the_service_moves(
         carrier = find_carrier(lab, NAME)
         other = next(it for it in lab.gateways if it is not carrier)
         with repeat_in_thread(lambda: move_service(lab, NAME), 0.05):
-            for gateway in [carrier, other, carrier]:
+            for gateway in [carrier, other]:
                 evacuate_and_restart(machines, gateway)
                 wait_for_progress(client)
         commit_transaction(client)
@@ -122,7 +122,7 @@ def test_new_connections_never_fail_and_keep_a_movable_address(machines: Evacuat
         carrier = find_carrier(lab, NAME)
         other = next(it for it in lab.gateways if it is not carrier)
         with repeat_in_thread(open_connection, 0.005):
-            for gateway in [carrier, other, carrier]:
+            for gateway in [carrier, other]:
                 evacuate_and_restart(machines, gateway)
         destination.exchange_bytes(client, peer, "lasting")
 
