@@ -11,7 +11,8 @@ use crate::Config;
 pub(super) struct MovableSource {
     /// `evacuation.outbound_networks`.
     networks: Vec<IpNet>,
-    /// From the start of this gateway's evacuation, until it fails or the gateway becomes a target.
+    /// From the start of this gateway's evacuation, until it fails, or the gateway is uncordoned or
+    /// becomes a target.
     is_evacuated: bool,
 }
 
@@ -40,6 +41,13 @@ impl Outbound {
         driver.movable_source.is_evacuated = target.is_some();
         driver.server.set_deferring_legs(target.is_some());
         driver.server.set_next_gateway(target);
+    }
+
+    /// Lets an evacuated gateway take sessions again. A target keeps deferring its new legs.
+    pub(crate) fn resume_after_evacuation(&self) {
+        if self.event_loop.inspect(|driver| driver.movable_source.is_evacuated) {
+            self.set_evacuation_target(None);
+        }
     }
 
     /// Makes new legs wait for `ips`, if they would otherwise get an address that cannot move.

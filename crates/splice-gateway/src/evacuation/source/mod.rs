@@ -143,7 +143,7 @@ impl Evacuations {
         self.latest.borrow().as_ref().is_some_and(|it| it.state == State::Running)
     }
 
-    /// Ends a running evacuation if it can, and lets the routes be announced again.
+    /// Ends a running evacuation if it can, and restores the routes and outbound service.
     async fn cancel_evacuation(&self) -> GatewayEvacuation {
         let deadline = Instant::now() + CANCELLATION_TIMEOUT;
         self.cancellation.set(Cancellation::Requested);
@@ -161,6 +161,7 @@ impl Evacuations {
         if status.state == State::Running {
             return status;
         }
+        self.resources.data_path.outbound.resume_after_evacuation();
         match self.resources.shared.iter().try_for_each(|shared| shared.set_evacuated(false)) {
             Ok(()) => GatewayEvacuation { state: State::Cancelled, detail: None, ..status },
             Err(error) => GatewayEvacuation {
