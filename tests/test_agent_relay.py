@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import signal
 import socket
 from collections.abc import Iterator
@@ -94,6 +95,30 @@ def test_instances_bypass_a_lost_agent_and_return_to_it(cluster: Cluster, is_kil
         client.sendall(b"request\n")
         assert client.recv(200).startswith(b"3 ")
     assert {service["generation"] for service in cluster.run_json("service", "list")} == {1}
+
+
+def test_instances_bypass_an_agent_without_a_free_descriptor(cluster: Cluster) -> None:
+    [agent, other_agent], [control_node] = cluster.agents, cluster.control_nodes
+    port = create_replicated_ledger(cluster, "replicated", other_agent.name)
+    holder_pid = cluster.get_holder("replicated")["pid"]
+    replica_pids = wait_until(lambda: list_instance_pids(cluster, agent.name), "the replica")
+    wait_for_path(replica_pids, is_direct=False)
+
+    with socket.create_connection((cluster.gateways[0].public_ip, port), TIMEOUT_S) as client:
+        client.sendall(b"request\n")
+        assert client.recv(200).startswith(b"1 ")
+        # The agent still answers its instances, but cannot replace its connections to control.
+        hard_limit = resource.prlimit(agent.pid, resource.RLIMIT_NOFILE)[1]
+        limits = resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, (0, hard_limit))
+        try:
+            control_node.kill()
+            cluster.restart_node(control_node)
+            wait_for_path(replica_pids, is_direct=True)
+            os.kill(holder_pid, signal.SIGKILL)
+            client.sendall(b"request\n")
+            assert client.recv(200).startswith(b"2 ")
+        finally:
+            resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, limits)
 
 
 def test_control_benchmark_survives_an_election_and_the_loss_of_a_zone(tmp_path: Path) -> None:

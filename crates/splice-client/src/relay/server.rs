@@ -171,19 +171,22 @@ impl Relay {
         };
         match client.get_connection_pool().request(request).await {
             Ok(response) => Ok(response.map(Either::Left)),
-            // The instance has its own certificate and roots.
-            Err(error) if is_tls_error(&error) => Err(build_refusal(error.to_string())),
+            Err(error) if is_agent_error(&error) => Err(build_refusal(error.to_string())),
             Err(error) => Err(convert_transport_error(&error)),
         }
     }
 }
 
-/// Returns whether TLS refused one of the two certificates, or a record.
-fn is_tls_error(error: &(dyn std::error::Error + 'static)) -> bool {
+/// Returns whether TLS failed or the agent lacks a resource. An instance has its own certificate,
+/// roots and limits, so its direct call may succeed.
+fn is_agent_error(error: &(dyn std::error::Error + 'static)) -> bool {
     match error.downcast_ref::<io::Error>() {
         Some(error) if error.kind() == io::ErrorKind::InvalidData => true,
-        Some(error) => error.get_ref().is_some_and(|inner| is_tls_error(inner)),
-        None => error.source().is_some_and(is_tls_error),
+        Some(error) => match error.raw_os_error() {
+            Some(code) => [libc::EMFILE, libc::ENOBUFS, libc::ENOMEM].contains(&code),
+            None => error.get_ref().is_some_and(|inner| is_agent_error(inner)),
+        },
+        None => error.source().is_some_and(is_agent_error),
     }
 }
 
