@@ -52,7 +52,8 @@ impl JoinArguments {
             Some(token) => token.to_owned(),
             None => return Ok(None),
         };
-        Ok(Some(token.trim().to_owned()))
+        // Some editors start a file with a byte order mark.
+        Ok(Some(token.trim_start_matches('\u{feff}').trim().to_owned()))
     }
 
     fn describe_node(&self, contents: &NodeTokenContents) -> Result<NodeSpec> {
