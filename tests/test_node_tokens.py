@@ -1,9 +1,14 @@
 """A new host or gateway joins with a token, while the root key is offline."""
 
+import contextlib
+import json
+import os
 import shutil
+import signal
 import socket
 import stat
 import subprocess
+import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -137,6 +142,34 @@ def test_ended_or_damaged_token_is_refused(cluster: Cluster, tmp_path: Path) -> 
     assert_refused(join_cluster("secret", tmp_path / "node"), "splice key token")
     too_long = cluster.run_command("key", "token", "--role=agent", "--lifetime=86401", check=False)
     assert_refused(too_long, "lifetime_ms")
+
+
+def test_token_may_have_a_byte_order_mark_and_crlf(cluster: Cluster, tmp_path: Path) -> None:
+    contents = f"{create_token(cluster, 'agent')}\r\n".encode("utf-8-sig")
+    command = [SPLICE_BINARY, "init", "--join=-", f"--directory={tmp_path / 'node'}", "--name=bom"]
+    subprocess.run(command, input=contents, check=True)
+
+
+def test_token_expires_on_a_follower_that_applies_it_late(isolated_cluster: Cluster) -> None:
+    """The follower must not set its clock back to the time of that proposal."""
+    cluster = isolated_cluster
+    leader = cluster.get_leader()
+    follower = next(node for node in cluster.control_nodes if node is not leader)
+
+    def fetch_tokens() -> str | None:
+        with contextlib.suppress(urllib.error.HTTPError):
+            return cluster.call_api("/v1/node-tokens", node=follower)
+        return None
+
+    for _ in range(2):
+        os.kill(follower.pid, signal.SIGSTOP)
+        try:
+            create_token(cluster, "agent", "--lifetime=1.5")
+            wait_until(lambda: not cluster.run_json("key", "list-tokens"), "the expiry")
+        finally:
+            os.kill(follower.pid, signal.SIGCONT)
+        for _ in range(40):
+            assert json.loads(wait_until(fetch_tokens, "the follower's response")) == []
 
 
 def test_node_gets_the_root_that_a_rotation_has_added(

@@ -470,3 +470,5 @@
 - [The `ws` adapter lost the last text reply before a client's Close frame](ws-reply-before-close-is-lost.md)
 - [A queued move took the slot for which an evacuation had released a replica](move-takes-evacuated-replicas-slot.md)
 - [After the loss of a zone, redirecting sources held the memory that replicas waited for](redirects-hold-memory.md)
+- [A follower that applied a proposal late set its clock back, which revived expired tokens](late-proposal-sets-clock-back.md)
+- [An agent without a free descriptor cut its instances off from control](agent-without-descriptors-mutes-instances.md)

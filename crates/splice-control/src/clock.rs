@@ -1,7 +1,7 @@
 //! The time of proposals and of the scheduler: Unix time that advances with the monotonic clock.
 //!
-//! A follower takes it from the proposals that it applies, so a new leader continues its
-//! predecessor's time. It follows a step of the wall clock only through a proposal that moves
+//! A follower takes it from the leader when a proposal shows a difference, so a new leader continues
+//! its predecessor's time. It follows a step of the wall clock only through a proposal that moves
 //! every timer in the map by the same amount.
 
 use std::time::{Instant, SystemTime};

@@ -7,7 +7,7 @@ use std::{
 
 use futures_util::{StreamExt, future::join3, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
-use splice_api::ApiError;
+use splice_api::{ApiError, ErrorCode};
 use splice_map::{Command, Decision, MIN_CLOCK_STEP_MS, RecoveryStep, Scheduler, SchedulerConfig};
 use tokio::{
     sync::mpsc,
@@ -15,8 +15,8 @@ use tokio::{
 };
 
 use crate::{
-    clock::get_unix_time_ms, consensus::Consensus, error::build_internal_error,
-    fence_command::run_fence_command, raft::encode_proposal,
+    clock::get_unix_time_ms, consensus::Consensus, diagnostics::DiagnosticRequest,
+    error::build_internal_error, fence_command::run_fence_command, raft::encode_proposal,
 };
 
 const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,12 +78,37 @@ impl Consensus {
             if has_quorum
                 && previous_ms.is_some_and(|previous_ms| previous_ms != time_ms)
                 && clock.get_time_ms().abs_diff(time_ms) >= MIN_CLOCK_STEP_MS
+                && !self.correct_clock(time_ms).await
             {
-                clock.set_time_ms(time_ms);
+                sleep(MAX_PLANNING_INTERVAL).await;
+                continue;
             }
             previous_ms = has_quorum.then_some(time_ms);
             sleep(MAX_PLANNING_INTERVAL).await;
         }
+    }
+
+    /// Returns `false` if the leader must be asked again.
+    ///
+    /// A proposal that this node sees late, as after a pause, looks like a leader whose clock is
+    /// behind. Taking its time would extend every timer by the delay once this node leads.
+    async fn correct_clock(&self, proposal_time_ms: u64) -> bool {
+        let (clock, start_time) = (&self.leader_state.clock, Instant::now());
+        if proposal_time_ms > clock.get_time_ms() {
+            clock.set_time_ms(proposal_time_ms);
+            return true;
+        }
+        let result = self.call_diagnostics(&DiagnosticRequest::GetTime).await;
+        match result.and_then(|json| serde_json::from_slice(&json).map_err(build_internal_error)) {
+            Ok(leader_time_ms) => {
+                let max_time_ms = leader_time_ms + start_time.elapsed().as_millis() as u64;
+                clock.set_time_ms(clock.get_time_ms().clamp(leader_time_ms, max_time_ms));
+            }
+            // A leader of release 0.4.0 does not know the request.
+            Err(error) if error.code == ErrorCode::Internal => clock.set_time_ms(proposal_time_ms),
+            Err(_) => return false,
+        }
+        true
     }
 
     async fn follow_wall_clock(&self, config: &SchedulerConfig) -> Result<(), ApiError> {

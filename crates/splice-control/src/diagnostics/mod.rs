@@ -25,6 +25,7 @@ pub(crate) enum DiagnosticRequest {
     PollLogQueries { host: String, answer: LogAnswer, wait_ms: u64 },
     GetLinkAge(Incarnation),
     CountHeartbeats { gateway: String },
+    GetTime,
     RecordIssuer { issuer_id: String, instance_ids: Vec<InstanceId> },
 }
 
@@ -114,6 +115,9 @@ impl Consensus {
             DiagnosticRequest::CountHeartbeats { gateway } => serde_json::to_vec(
                 &self.read_scheduler(|it, _, _| it.count_gateway_heartbeats(&gateway)).await?,
             ),
+            DiagnosticRequest::GetTime => {
+                serde_json::to_vec(&self.leader_state.clock.get_time_ms())
+            }
             DiagnosticRequest::RecordIssuer { issuer_id, instance_ids } => {
                 let issuers = instance_ids.into_iter().map(|id| (id, issuer_id.clone()));
                 self.leader_state.reported_issuers.lock().extend(issuers);
