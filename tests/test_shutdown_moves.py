@@ -103,6 +103,16 @@ def test_busy_service_moves_without_force_once_it_can(tmp_path: Path) -> None:
             check_reply()
 
 
+def test_shutdown_with_a_revoked_key_does_not_wait_for_its_deadline(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS, "--hosts=2") as cluster:
+        port = create_service(cluster, "game", "--", *LEDGER_COMMAND)
+        with connect_counter(cluster, port) as check_reply:
+            cluster.run_command("key", "revoke", "agent/host-1")
+            # The default deadline is beyond the timeout of `run_splice`.
+            run_splice(*build_stop_arguments(cluster, "host-1"))
+            check_reply()
+
+
 @pytest.mark.parametrize("node_name", ["control-1", "host-1"])
 def test_shutdown_moves_its_services_through_an_outage(tmp_path: Path, node_name: str) -> None:
     """Control returns after the stall timeout and an outside SIGTERM. The agent does not return."""

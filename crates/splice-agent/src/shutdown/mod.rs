@@ -124,7 +124,9 @@ impl Shutdown {
             let result = match failure {
                 Some(answer) => Err(answer),
                 None => call.send::<ShutdownStatus>().await.map_err(|error| match error.code() {
-                    Some(ErrorCode::NotFound) => Answer::Unsupported,
+                    Some(
+                        ErrorCode::NotFound | ErrorCode::Forbidden | ErrorCode::Unauthenticated,
+                    ) => Answer::Unsupported,
                     _ => Answer::Missing,
                 }),
             };

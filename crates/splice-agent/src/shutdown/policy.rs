@@ -19,7 +19,8 @@ const MAX_EXIT_PERIOD: Duration = Duration::from_secs(15);
 pub(super) enum Answer {
     /// No control node with a quorum has answered.
     Missing,
-    /// A control node of release 0.4.0 remains, so only SIGTERM starts a move.
+    /// A control node of release 0.4.0 remains, or control refuses the agent's key, so only SIGTERM
+    /// starts a move.
     Unsupported,
     State(ShutdownState),
 }
