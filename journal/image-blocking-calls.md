@@ -31,6 +31,7 @@ Linux gives it too. Whoever resumes the thread finds the remainder again from th
 | The `pollfd` replaces 8 bytes below the stack pointer, and is undone. | It is the only memory that every runtime leaves free. |
 | `sendfile` and `splice` continue only while their input has bytes. | They also return a short count at its end, and waiting for the socket could then deadlock. |
 | An ignored signal is suppressed, not delivered. | Another thread could install a handler between the check and the delivery. |
+| A failed step or a timeout clears the call's number in the registers. | The first version kept it. A `write` to a pipe whose reader had left then never returned: each step raised `SIGPIPE`, whose stop started the next step. |
 | A program with its own seccomp filter gets no continuation. | Its filter could kill it for the `poll`. |
 
 All 26 new tests failed on the previous engine. One found another fault: a Unix socket that `sendfile` has filled holds more bytes than `send`

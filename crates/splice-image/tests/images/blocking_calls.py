@@ -201,6 +201,25 @@ def blocked_calls_before_a_close() -> Case:
     assert errors == [errno.ECONNRESET, 0, errno.ECONNRESET], errors
 
 
+def blocked_output_before_a_broken_pipe() -> Case:
+    """Each attempt to transfer the rest raises `SIGPIPE`, which Python ignores."""
+    (reader, writer), (receiver, sender) = os.pipe(), socket.socketpair()
+    file = os.memfd_create("content")
+    os.pwrite(file, bytes(CONTENT_LENGTH), 0)
+    calls = [
+        Call(lambda: os.write(writer, bytes(CONTENT_LENGTH))),
+        Call(lambda: os.sendfile(sender.fileno(), file, 0, CONTENT_LENGTH)),
+    ]
+    yield
+    assert all(call.is_alive() for call in calls)
+    os.close(reader)
+    sender.shutdown(socket.SHUT_WR)
+    read_exactly(receiver.fileno(), CONTENT_LENGTH)
+    for call in calls:
+        call.join(30)
+        assert 0 < call.result < CONTENT_LENGTH, (calls.index(call), call.result)
+
+
 def transfer_messages(
     function: Callable[..., int], fd: int, buffer: ctypes.Array[ctypes.c_char]
 ) -> int:

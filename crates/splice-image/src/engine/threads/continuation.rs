@@ -181,7 +181,10 @@ impl Continuations {
         let is_peek = remainder.is_repetition && registers.rax > 0;
         registers.rax =
             if remainder.is_repetition { result } else { registers.rax + result.max(0) };
-        if result <= 0 || is_peek {
+        if result <= 0 {
+            return self.return_final_result(tid, registers);
+        }
+        if is_peek {
             return self.return_result(tid, registers);
         }
         if remainder.wait.is_some_and(|wait| !wait.is_total_timeout) {
@@ -199,6 +202,13 @@ impl Continuations {
         if let Some(wait) = step.remainder.wait.filter(|_| registers.rax < 0) {
             registers.rax = -i64::from(wait.timeout_errno);
         }
+        self.return_final_result(tid, registers)
+    }
+
+    /// Clears the call's number, so that the stop of a pending signal finds no remainder. A failed
+    /// step can raise `SIGPIPE` or `SIGXFSZ` itself, and would otherwise repeat without end.
+    fn return_final_result(&mut self, tid: i32, mut registers: Registers) -> io::Result<()> {
+        registers.orig_rax = -1;
         self.return_result(tid, registers)
     }
 
