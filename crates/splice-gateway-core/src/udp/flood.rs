@@ -22,6 +22,8 @@ const MIN_PASS_RATIO: f64 = 1.0 / 65_536.0;
 const NEGLIGIBLE_COUNT: usize = 100;
 /// The protected datagrams from which their sources are judged.
 const MIN_SAMPLE_COUNT: usize = 512;
+/// A sample of this many datagrams starts anew, so a lasting backlog takes bounded memory.
+const MAX_SAMPLE_COUNT: usize = 16_384;
 /// A client is demoted for this part of the sample.
 const HEAVY_SHARE_DIVISOR: usize = 4;
 const MAX_DEMOTED_COUNT: usize = 64;
@@ -79,6 +81,9 @@ impl FloodGuard {
         sources: impl Iterator<Item = (SocketAddr, Option<Instant>)>,
         fill: f64,
     ) -> bool {
+        if self.sample_count >= MAX_SAMPLE_COUNT {
+            (self.sample, self.sample_count) = Default::default();
+        }
         let (mut total_count, mut unprotected_count) = (0, 0);
         for (address, start_time) in sources {
             total_count += 1;
@@ -209,6 +214,18 @@ mod tests {
         assert!(
             sources.into_iter().all(|(address, time)| guard.is_protected(address, time.unwrap()))
         );
+    }
+
+    #[test]
+    fn sample_is_bounded_in_a_backlog_that_never_ends() {
+        let now = get_start_time();
+        let mut guard = FloodGuard::new(now);
+        for ip in 0..100_000_u32 {
+            let source = ((ip.to_be_bytes(), 1).into(), Some(now));
+            guard.record_batch([source].into_iter(), BACKLOG_FILL);
+            assert!(guard.end_interval());
+        }
+        assert!(guard.sample.len() <= MAX_SAMPLE_COUNT, "{} sources", guard.sample.len());
     }
 
     #[test]
