@@ -19,4 +19,4 @@ pub use connection_table::ConnectionTable;
 pub use conntrack::delete_conntrack_entries;
 pub use fragments::Reassembler;
 pub use packet::{Flow, PacketKind, classify_frame, encode_datagram, find_quoted_flow};
-pub use steering::{FenceTable, Steering};
+pub use steering::{FenceTable, Steering, find_interface};

@@ -162,7 +162,8 @@ impl FenceTable<'_> {
     }
 }
 
-fn find_interface(name: &str) -> Result<u32> {
+/// Returns the index of the network interface `name`.
+pub fn find_interface(name: &str) -> Result<u32> {
     if_nametoindex(name).with_context(|| format!("network interface {name} does not exist"))
 }
 

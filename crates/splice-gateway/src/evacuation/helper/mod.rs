@@ -33,7 +33,7 @@ pub(super) enum HookAction {
 
 #[derive(Serialize, Deserialize)]
 enum Call {
-    /// Fails if an evacuation would.
+    /// Fails if an interface is gone. The helper's start has checked the rest.
     Check,
     /// Does nothing.
     Ping,

@@ -60,7 +60,8 @@ pub(crate) async fn run_helper(config: &Config) -> Result<()> {
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_count as i32 - 1);
     options.check_lists()?;
     let mut helper = Helper { options, session: None, shared_steering: None };
-    helper.check_capabilities()?;
+    // A missing capability or kernel feature ends the process here.
+    drop(helper.attach_steering(&[])?);
     let (listener, _lock) = bind_listener(&config.data_directory)?;
     tracing::info!(options.interface, "the network helper is ready");
     loop {
@@ -110,7 +111,7 @@ impl Helper<'_> {
             bail!("{ip} is outside evacuation.public_networks");
         }
         match call {
-            Call::Check => self.check_capabilities()?,
+            Call::Check => self.check_interfaces()?,
             Call::Ping => {}
             Call::Open(side, ips) => return Ok((Vec::new(), self.open_session(side, ips)?)),
             Call::Close(ips) => {
@@ -138,11 +139,11 @@ impl Helper<'_> {
         Ok(Default::default())
     }
 
-    fn check_capabilities(&self) -> Result<()> {
-        match self.session {
-            Some(_) => Ok(()),
-            None => self.attach_steering(&[]).map(drop),
-        }
+    /// It attaches nothing, which would wait for a kernel lock and for several RCU grace periods.
+    fn check_interfaces(&self) -> Result<()> {
+        let mut names =
+            self.options.get_second_interface().into_iter().chain([&*self.options.interface]);
+        names.try_for_each(|name| splice_net_admin::find_interface(name).map(drop))
     }
 
     fn open_session(&mut self, side: Side, ips: Vec<IpAddr>) -> Result<Vec<OwnedFd>> {
