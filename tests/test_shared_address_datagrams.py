@@ -3,7 +3,9 @@
 import contextlib
 from pathlib import Path
 
+from cluster import Node
 from gateway_evacuation import repeat_in_thread
+from gateway_upgrade import create_upgrader
 from quic_client import LedgerStream, QuicClient
 from quic_load import QUIC_SCHEMES, run_quic_load
 from shared_addresses import NO_OWN_ADDRESSES, SHARED_IP, run_shared_lab, set_next_hops
@@ -55,3 +57,31 @@ def test_quic_connections_and_udp_flows_outlive_every_gateway(tmp_path: Path) ->
             silent.exchange_requests()
             for player in newcomers:
                 player.exchange()
+
+
+def test_predecessor_of_a_third_gateway_resets_no_moved_connection(tmp_path: Path) -> None:
+    """The silent client's connection IDs have the process index of that predecessor."""
+
+    def open_stream(gateway: Node) -> LedgerStream:
+        set_next_hops(machines, [gateway])
+        stream = LedgerStream(QuicClient(lab, (SHARED_IP, port), idle_timeout=300))
+        stream.exchange_requests()
+        return stream
+
+    with (
+        run_shared_lab(tmp_path, "--hosts=1", NO_OWN_ADDRESSES, LONG_KEEPALIVE) as machines,
+        create_upgrader(machines.lab.gateways[2]) as upgrader,
+    ):
+        lab, (source, target, third) = machines.lab, machines.lab.gateways
+        port = machines.create_ledgers(1, schemes=["quic"])[0].ports["quic"]
+        remaining, silent = open_stream(third), open_stream(source)
+        set_next_hops(machines, lab.gateways)
+        lab.run_command("gateway", "evacuate", source.name, f"--to={target.name}")
+        source.kill()
+        machines.start_gateway(source)
+        upgrader.upgrade_without_quic()
+        set_next_hops(machines, [third])
+        # The packets that are already sent would give the client new IDs.
+        silent.client.rebind_socket()
+        for stream in [remaining, silent]:
+            stream.exchange_requests()

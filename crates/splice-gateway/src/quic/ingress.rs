@@ -13,7 +13,7 @@ use splice_io::udp::ReceiveBatch;
 use super::{
     MAX_BATCH_COUNT, QuicDriver,
     connection_id::{decode_worker_index, get_destination_id, has_long_header},
-    forwarding::{Envelope, Owner},
+    forwarding::{Envelope, Owner, to_gateway_id},
     listener::{Listener, Path},
     message::{Hop, Message, OwnedDatagram},
     negotiation::encode_negotiation,
@@ -290,12 +290,16 @@ impl QuicDriver {
             }
             return;
         }
-        // An Initial after the predecessor's Retry has such an ID too, so attempts proceed here.
-        if gateway_id.is_some_and(|id| self.forward_to_predecessor(id, datagram)) {
+        // A stateless reset would end the connection if an evacuation has moved it. A predecessor of
+        // release 0.4.0 would send one, so the ID of another registration waits for the search.
+        let may_have_moved = self.submit_shared_datagram(&id, datagram);
+        if may_have_moved && owner == Owner::Nobody {
             owner = Owner::Unknown;
         }
-        // A stateless reset would end the connection if an evacuation has moved it.
-        if self.submit_shared_datagram(&id, datagram) && owner == Owner::Nobody {
+        let own_id = to_gateway_id(self.roster.own_incarnation);
+        let gateway_id = gateway_id.filter(|&id| !may_have_moved || id == own_id);
+        // An Initial after the predecessor's Retry has such an ID too, so attempts proceed here.
+        if gateway_id.is_some_and(|id| self.forward_to_predecessor(id, datagram)) {
             owner = Owner::Unknown;
         }
         let mut is_owned = datagram.hop == Hop::Final || self.successor_socket.is_some();

@@ -255,13 +255,16 @@ impl QuicDriver {
     }
 
     /// Passes a packet on to any gateway that shares its address and has imported connection `id`.
-    /// Returns false once it is known that none has.
+    /// Returns false once it is known that none has. A replaced process never knows that.
     pub(super) fn submit_shared_datagram(&self, id: &ConnectionId, datagram: &Datagram) -> bool {
         let Datagram { path, packet, hop, .. } = *datagram;
         let flow =
             Flow { client_address: path.client_address, public_address: path.public_address };
-        let submit_packet =
-            |id| self.resources.shared_datagrams.submit_datagram(FlowKey::Quic(id), flow, packet);
+        let datagrams = &self.resources.shared_datagrams;
+        let submit_packet = |id| match self.successor_socket {
+            Some(_) => datagrams.is_shared(flow),
+            None => datagrams.submit_datagram(FlowKey::Quic(id), flow, packet),
+        };
         hop != Hop::Final && !has_long_header(packet) && id[..].try_into().is_ok_and(submit_packet)
     }
 
