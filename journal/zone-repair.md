@@ -86,6 +86,9 @@ expired stops sending. So both changes shorten the stall that a leader survives,
 
 **The failure of gate 5 after a pause did not recur,** in three runs on the idle machine, four beside busy loops, and one on a busy machine. Its cause is still unknown.
 In three of the four beside busy loops, the slowest client was served 31 s after its first retry, which is just after the pause. It probably dialled a paused gateway. I did not trace it.
+Ten smaller runs without overload, nine of them with sessions of 2 to 8 s, did not reproduce it: the slowest client was served 0.33 s after its first retry.
+The code allows that guess. A benchmark client has no timeout until its first byte, and learns of a pause 100 ms ahead, so a slower handshake waits for the whole pause.
+Two of those runs had infinite samples of `recovery`. By the code, a connection that is reset while it closes, after its slot's next dial was served, counts as never served.
 
 ## The dashboard at 20,000 services
 
