@@ -472,3 +472,4 @@
 - [After the loss of a zone, redirecting sources held the memory that replicas waited for](redirects-hold-memory.md)
 - [A follower that applied a proposal late set its clock back, which revived expired tokens](late-proposal-sets-clock-back.md)
 - [An agent without a free descriptor cut its instances off from control](agent-without-descriptors-mutes-instances.md)
+- [Behind ECMP, an uncordon left outbound connections off, and a predecessor reset moved QUIC clients](shared-address-evacuation-leftovers.md)
