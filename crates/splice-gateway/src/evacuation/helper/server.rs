@@ -31,7 +31,7 @@ const LOCK_FILE: &str = "network-helper.lock";
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const HOOK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A large batch gets one more thread for each this many sockets.
-const SOCKETS_PER_THREAD: usize = 128;
+const SOCKETS_PER_THREAD: usize = 32;
 const MAX_THREAD_COUNT: usize = 8;
 const PREALLOCATED_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
