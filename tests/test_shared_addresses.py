@@ -60,7 +60,7 @@ def test_every_gateway_is_evacuated_killed_and_brought_back_without_a_reset(
         machines.start_helper(gateway)
         machines.start_gateway(gateway)
         wait_for_route_state(machines, gateway, "withdrawn")
-        assert list_route_problems(machines) == [gateway.name]
+        wait_until(lambda: list_route_problems(machines) == [gateway.name], "the problem")
         lab.run_command("gateway", "uncordon", gateway.name)
         assert len(list_next_hops(machines)) == len(lab.gateways)
 

@@ -23,7 +23,7 @@ pub(crate) use datagrams::SharedDatagrams;
 pub(crate) use flows::FlowKey;
 pub(super) use flows::HeldFlows;
 use flows::{Kind, KindView};
-use peers::{Message, Peers};
+use peers::{Message, Peers, SILENCE_THRESHOLD};
 use serde_bytes::ByteBuf;
 use splice_gateway_core::evacuation::locator::{Action, Environment, Frame, Locator, PeerId};
 use splice_net_admin::{
@@ -186,18 +186,24 @@ impl SharedRouter {
     /// Handles the first frame of a TCP connection or UDP flow.
     fn begin_flow(&self, key: FlowKey, frame: Frame, locator: &mut Locator<FlowKey>) {
         let (state, is_udp) = (self.get_state(), key.get_kind() == Kind::Udp);
-        let candidates =
-            if state.is_diverting() { self.peers.list_accepting() } else { Vec::new() };
+        // A UDP flow's port may be between two gateways.
+        let can_stay =
+            self.can_accept_locally.get() && !(is_udp && self.data_path.activity.is_forwarding());
+        let mut candidates = Vec::new();
+        if state.is_diverting() {
+            candidates = self.peers.list_accepting(SILENCE_THRESHOLD);
+        }
+        // A peer that may be only paused is better than a refusal.
+        if candidates.is_empty() && !(can_stay && self.data_path.admission.is_accepting()) {
+            candidates = self.peers.list_accepting(Duration::MAX);
+        }
         let index = self.hasher.hash_one(key) as usize % candidates.len().max(1);
         // A repeated SYN must find its half-open connection.
         let owner = locator.get_owner(&key).filter(|peer| candidates.contains(peer));
         if let Some(peer) = owner.or(candidates.get(index).copied()) {
             locator.set_owner(key, peer);
-            self.output.borrow_mut().entry(peer).or_default().push((key, frame.into()));
-        } else if !self.can_accept_locally.get()
-            || (is_udp && self.data_path.activity.is_forwarding())
-        {
-            // The UDP flow's port may be between two gateways.
+            self.queue_frame(peer, key, frame);
+        } else if !can_stay {
             locator.dropped_frame_count += 1;
         } else {
             if is_udp {
@@ -222,7 +228,7 @@ impl SharedRouter {
                         && KindView(self, Kind::Tcp).list_peers().contains(&peer)
                 };
                 match locator.get_owner(&key).filter(is_silent) {
-                    Some(_) => locator.dropped_frame_count += 1,
+                    Some(peer) => self.queue_frame(peer, key, frame),
                     None => self.begin_flow(key, frame, locator),
                 }
             }
@@ -264,9 +270,7 @@ impl SharedRouter {
                     Action::HandleOwnerless(key, frame) => {
                         self.handle_ownerless(key, frame, &mut locator)
                     }
-                    Action::Forward(peer, key, frame) => {
-                        self.output.borrow_mut().entry(peer).or_default().push((key, frame.into()));
-                    }
+                    Action::Forward(peer, key, frame) => self.queue_frame(peer, key, frame),
                     Action::Ask(peer, query) => {
                         _ = self.peers.send_message(peer, Message::Query(kind, query))
                     }
@@ -285,6 +289,10 @@ impl SharedRouter {
                 false => metrics.shared_dropped_packets.inc_by(count),
             };
         }
+    }
+
+    fn queue_frame(&self, peer: PeerId, key: FlowKey, frame: Frame) {
+        self.output.borrow_mut().entry(peer).or_default().push((key, frame.into()));
     }
 
     fn deliver_frame(&self, frame: &[u8]) {

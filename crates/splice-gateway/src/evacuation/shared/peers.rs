@@ -82,8 +82,8 @@ impl Peers {
         self.entries.borrow().get(&id).is_some_and(Peer::is_responsive)
     }
 
-    pub(super) fn list_accepting(&self) -> Vec<PeerId> {
-        self.list_ids(|peer| peer.is_responsive() && peer.is_accepting)
+    pub(super) fn list_accepting(&self, max_silence: Duration) -> Vec<PeerId> {
+        self.list_ids(|peer| peer.is_connected && peer.is_accepting && peer.silence <= max_silence)
     }
 
     pub(super) fn list_possible_owners(&self, max_silence: Duration) -> Vec<PeerId> {
