@@ -81,8 +81,18 @@ on 32 vCPUs with a load average of 150 to 200 from other work. So they show exac
 | 750, then 1,502 | 2.5 s, 3.0 s | 6.9 / 38 / 53 | 10 | 0, 0 |
 | 7,478, then 14,889 | 6.3 s, 11.8 s | 68 / 266 / 561 | 132 | 0, 0 |
 
-Both targets are **missed** there. One second of each time is the wait for packets to stop. A release build on an idle machine is still to be measured. We expect the largest
-services to set its p99: their tunnels have over 256 clients, and the prototype stalled batches of 256 for 16 ms.
+One second of each time is the wait for packets to stop. Release builds on an idle machine, three runs each, had no reset and no wrong byte:
+
+| change | stall p99, ms | longest stall, ms | 15,000 connections, s |
+|---|---|---|---|
+| None | 132, 145, 206 | 241, 175, 289 | 4.6 |
+| The helper preallocates its descriptor table | 37, 39, 41 | 71, 67, 74 | 4.5–4.7 |
+| It also uses a thread for each 32 sockets, not 128 | 24, 32, 83 | 87, 69, 114 | 4.2–4.3 |
+
+The last two rows alternated. The first is from an earlier commit and other seeds, of which two drew the empty gateway for the second evacuation.
+We had expected the largest tunnels, of over 256 clients, to set the p99. Most of it was the helper's descriptor table: in a threaded process each doubling waits for an
+RCU grace period, which took 25 to 32 ms on the busy machine. The threads shorten the evacuation, but their effect on the p99 is within the noise: in the run with 83 ms,
+the probes' p99 over the whole run was 32 ms instead of 7 to 13. The target of 20 ms is still **missed**. Smaller tunnels, and links that are dialled while a batch is staged, are untried.
 
 ## The remaining steps
 

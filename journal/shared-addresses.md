@@ -33,3 +33,8 @@ None of the rejected options was built, so they have no numbers.
   a stateless reset needs a search without result. The existing forwarding by ID continues beside it, and quinn drops the duplicates.
 - **A query can be lost** with its connection. The first version then dropped the frames, and the lab's test lost a new UDP flow's only datagram when a gateway was killed.
   Queries now repeat every 200 ms. A search that waits for a lost peer begins again without it.
+
+## Cost
+
+The permanent program takes 0.36 µs (0.28–0.48 over 51 rounds) for a packet of an open connection, at a load average of 200 and with warm caches.
+The gateway's own work in `workloads/gateway-evacuation.toml` is about 36 µs for each message. So "no cost at other times" holds only without `shared_networks`.
