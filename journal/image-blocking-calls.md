@@ -46,6 +46,9 @@ thread got an ignored signal about every millisecond, through 40 moves. All 28,5
 So a socket's timeout counts from the first interruption: it is never early, and at most twice as long. For `epoll_wait` that would delay
 every timer of an event loop, so it still fails with `EINTR`, as it does after `SIGSTOP`.
 
+**The call's file is unknown.** At the stop only the descriptor's number remains. If another thread has closed and reused it, the rest goes to the
+new file. The kernel's own restart of a call, and a program's loop over short counts, do the same, but only after a signal that Linux delivers.
+
 **Another thread can take the signal.** The kernel wakes one thread for a signal to the process, but any thread that enters its signal handling
 first dequeues it. The woken thread then returns its short count without a stop. Writes of 128 KiB to a pipe, with two `SIGWINCH` each, in a
 debug build at a load of 65 on 32 cores:
