@@ -53,6 +53,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Upgrading a gateway with its connections](gateway-upgrade.md)
 - [Evacuating a gateway to another machine](gateway-evacuation.md)
 - [Evacuating UDP flows and outbound connections](evacuation-of-flows-and-legs.md)
+- [Evacuating a gateway behind ECMP](shared-addresses.md)
 - [Closing a drained gateway's clients](paced-drain.md)
 - [Choosing a service's gateways](gateway-affinity.md)
 - [Authoritative DNS](dns.md)
@@ -198,6 +199,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The load generator](load-generator.md)
 - [Network faults without netem](network-faults.md)
 - [Faults at exact handover steps, on real processes](fault-matrix.md)
+- [A history test with overlapping faults](history-test.md)
 - [Simulating the production state machines](simulation.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [Which packages the test build optimizes](test-build.md)

@@ -76,6 +76,7 @@
 - [Each checkpoint renewed the input quota of a stream behind a slow handler](checkpoints-renew-input-quota.md)
 - [The chunk probe made a truncated response look complete](chunk-probe-completes-response.md)
 - [After SIGTERM, a close ran after `handle_freeze` in Python and TypeScript, and its changes were lost](close-follows-early-freeze-hook.md)
+- [A replicated service got a stream's close before its opening](close-precedes-stream-opened.md)
 - [A browser's HTTP/2 request reached the service of another name](coalesced-http2-request.md)
 - [A comment made a data file part of a Node program](comment-makes-data-file-a-program.md)
 - [Refused requests filled the memory and disk of the control nodes](control-log-size.md)
@@ -108,6 +109,7 @@
 - [A forced evacuation deployed the pending revision](evacuation-deploys-pending.md)
 - [An evacuation dropped the replica of a terminating holder whose target hung](evacuation-drops-last-replica.md)
 - [A replica that was promoted during an evacuation stayed on the evacuated host](evacuation-left-promoted-replica.md)
+- [A connection could not return to a machine with a stateful firewall](evacuation-meets-stale-conntrack-entry.md)
 - [An evacuation never ended if a replica on the host belonged to a hung holder](evacuation-waited-for-hung-holder.md)
 - [An update, or the move of an unreachable holder, deployed a failed build](failed-build-without-rollout.md)
 - [A move that the service failed or refused in the pause ended the holder](failed-freeze-kills-holder.md)

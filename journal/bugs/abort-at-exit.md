@@ -1,6 +1,6 @@
 # A gateway that failed at its start sometimes ended with SIGABRT instead of status 1
 
-**Found by** the lead developer in a test run under load, a model.
+**Found by** a model, in a test run under load.
 
 **Symptom.** `test_gateway_without_permission_uses_epoll_unless_io_uring_is_required` once saw status -6. 300
 repetitions did not show it. With `exit_group` delayed by 300 ms under strace, 3 of 3 did.
