@@ -56,6 +56,7 @@ A release build on an idle machine is still to be measured, and the workload's g
 | Clients choose their first ID, so the importer may know it already. | The import then does not index it. |
 | After two upgrades, a silent client's IDs name neither the newest process nor the one that has its connection. | The offer lists the IDs that are not retired yet, with their process. |
 | Each batch of an evacuation made every backend leave its shared link, which only an upgrade needs. | A batch closes only its own channels. |
+| A rollback to 0.4.0 beside a stopped predecessor lost the batch that this one sent afterwards: 7 of 36 clients. | The upgrade names each unanswered request, in a message that 0.4.0 cannot read. |
 
 ## What remains
 

@@ -1,15 +1,17 @@
 """An upgrade transfers QUIC and WebTransport connections, and the old process exits."""
 
+import select
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from aioquic.tls import CipherSuite
 
-from cluster import Cluster, run_dev_cluster
+from cluster import PREVIOUS_BINARY, Cluster, run_dev_cluster
 from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault
 from ledger_clients import Ledger
-from quic_client import LedgerStream, QuicClient
+from quic_client import LedgerStream, QuicClient, run_clients_until
 from quic_load import CLIENT_TYPES, QUIC_SCHEMES, run_quic_load, start_handshake
 from scripted_quic_client import create_scripted_service, start_observer, wait_for_event
 from test_gateway_upgrade import replace_process, wait_for_exit
@@ -124,4 +126,31 @@ def test_connection_outlives_its_listen_url_and_an_upgrade(
     )
     for _ in range(2):
         replace_process(upgrader)
+        stream.exchange_requests()
+
+
+@pytest.mark.upgrade
+def test_rollback_loses_no_batch_of_a_stopped_predecessor(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    """The rollback succeeds only if the predecessor stops while no batch is requested."""
+    ports = [cluster.create_service(f"ledger-{index}", "quic")["quic"] for index in range(24)]
+    addresses = [(upgrader.gateway.public_ip, port) for port in ports]
+    streams = [LedgerStream(QuicClient(cluster, it, idle_timeout=300)) for it in addresses]
+    clients = [stream.client for stream in streams]
+    for stream in streams:
+        stream.exchange_requests()
+    # After the acknowledgements and MTU probes, the next packet has the first batch's new IDs.
+    idle_time = time.monotonic() + 1
+    run_clients_until(clients, lambda: time.monotonic() > idle_time)
+    # An unfinished handshake keeps the predecessor running.
+    late_client = start_handshake(cluster, upgrader.gateway.public_ip, ledger, "quic")
+    pid = upgrader.upgrade_gateway()
+    assert select.select(clients, [], [], 60)[0]
+    with stop_processes(pid):
+        upgrader.gateway.command[0] = PREVIOUS_BINARY
+        successor = upgrader.start_successor()
+        assert successor.stdout
+        successor.stdout.readline()
+    for stream in [*streams, LedgerStream(late_client)]:
         stream.exchange_requests()

@@ -67,14 +67,19 @@ impl Predecessors {
         }
     }
 
-    pub(super) fn inherit_processes(&self, processes: Vec<(PredecessorState, Channel)>) {
+    /// `pending_indexes` is the previous process's result of [`Self::list_pending_quic_requests`].
+    pub(super) fn inherit_processes(
+        &self,
+        processes: Vec<(PredecessorState, Channel)>,
+        pending_indexes: &[u8],
+    ) {
         for (PredecessorState { pid, quic, status }, channel) in processes {
             self.table.borrow_mut().record_status(quic.process_index, status);
             self.processes.borrow_mut().push(Rc::new(PredecessorChannel {
+                has_quic_request: pending_indexes.contains(&quic.process_index).into(),
                 pid,
                 quic,
                 channel,
-                has_quic_request: Cell::new(false),
             }));
         }
         self.publish_processes();
@@ -82,6 +87,12 @@ impl Predecessors {
 
     pub(super) fn list_processes(&self) -> Vec<Rc<PredecessorChannel>> {
         self.processes.borrow().clone()
+    }
+
+    /// Returns the index of each process that may still send QUIC tunnels.
+    pub(super) fn list_pending_quic_requests(&self) -> Vec<u8> {
+        let processes = self.list_processes().into_iter();
+        processes.filter(|it| it.has_quic_request.get()).map(|it| it.quic.process_index).collect()
     }
 
     pub(super) fn export_state(&self, process: &PredecessorChannel) -> PredecessorState {

@@ -199,6 +199,14 @@ fn send_offer(
     if !udp_sockets.is_empty() {
         channel.send(&TunnelExport::UdpSockets(udp_sockets), descriptors)?;
     }
+    let indexes = session.predecessors.list_pending_quic_requests();
+    if !indexes.is_empty() {
+        tracing::warn!(
+            "a predecessor has not sent its QUIC batch, so an upgrade to release 0.4.0 fails"
+        );
+        channel
+            .send(&TunnelExport::PendingQuicRequests(indexes), &ExportedDescriptors::default())?;
+    }
     Ok(reports)
 }
 

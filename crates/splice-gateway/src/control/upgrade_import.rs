@@ -1,6 +1,7 @@
 //! The successor's side of an upgrade, up to the commit.
 
 use std::{
+    cell::Cell,
     io::{self, Write},
     net::UdpSocket,
     sync::mpsc,
@@ -44,6 +45,8 @@ pub(super) struct PendingUpgrade {
     descriptor_count: usize,
     listeners: Vec<ListenerState<Socket>>,
     predecessors: Vec<(PredecessorState, Channel)>,
+    /// See [`TunnelExport::PendingQuicRequests`].
+    pending_quic_requests: Cell<Vec<u8>>,
     workers: Vec<mpsc::Sender<Import>>,
 }
 
@@ -106,6 +109,7 @@ impl PendingUpgrade {
             descriptor_count: offer.descriptor_count,
             listeners,
             predecessors,
+            pending_quic_requests: Cell::default(),
             workers: Vec::new(),
         };
         Ok((upgrade, (resources, identity)))
@@ -170,7 +174,9 @@ impl PendingUpgrade {
             .context("the running gateway has cancelled the upgrade")?;
 
         let connection_count = data_path.balancer.count_connections();
-        session.predecessors.inherit_processes(self.predecessors);
+        session
+            .predecessors
+            .inherit_processes(self.predecessors, &self.pending_quic_requests.take());
         session.update_accepting();
         for worker in self.workers {
             worker.send(Import::Commit).expect("a worker that fails ends the process");
@@ -200,6 +206,9 @@ impl PendingUpgrade {
             match export {
                 (TunnelExport::OutboundSession(_), _) => {
                     unreachable!("the loop imports each session")
+                }
+                (TunnelExport::PendingQuicRequests(indexes), _) => {
+                    self.pending_quic_requests.set(indexes)
                 }
                 (TunnelExport::UdpSockets(sockets), mut descriptors) => {
                     let sockets = sockets.into_iter().map(|it| it.take_sockets(&mut descriptors));

@@ -105,6 +105,9 @@ pub(crate) enum TunnelExport {
     },
     /// Release 0.4.0 cannot read it, so an upgrade to that release fails instead of losing the legs.
     OutboundSession(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The indexes of the earlier processes that have not answered [`Directive::PassQuicTunnels`].
+    /// Release 0.4.0 cannot read it, so an upgrade to that release fails instead of losing the batch.
+    PendingQuicRequests(Vec<u8>),
 }
 
 /// One tunnel with its links and clients.
