@@ -63,6 +63,8 @@ class EvacuationLab:
     def start_gateway(self, gateway: Node) -> None:
         self.lab.restart_node(gateway)
         wait_until(gateway.is_ready, f"{gateway.name} to be ready")
+        # Control chooses a target only after its first heartbeat.
+        wait_until(lambda: self.get_advertised_ips(gateway) is not None, "its heartbeat")
 
     def get_advertised_ips(self, gateway: Node) -> list[str] | None:
         entries = self.lab.run_json("gateway", "list")

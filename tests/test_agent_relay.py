@@ -1,5 +1,6 @@
 """Instances reach control through their agent, and directly while it is dead or paused."""
 
+import contextlib
 import json
 import os
 import resource
@@ -26,12 +27,15 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 def count_control_connections(pid: int) -> int:
     """Count the connections that the process itself has to a control node."""
-    targets = {os.path.realpath(path) for path in Path(f"/proc/{pid}/fd").iterdir()}
+    targets = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(os.readlink(path))
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
     return sum(
         row[2].endswith(f":{CONTROL_PORT:04X}")
         and row[3] == TCP_ESTABLISHED
-        and f"/proc/{pid}/fd/socket:[{row[9]}]" in targets
+        and f"socket:[{row[9]}]" in targets
         for row in rows
     )
 

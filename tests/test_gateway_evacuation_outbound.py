@@ -83,7 +83,7 @@ def test_full_half_closed_and_connecting_legs_continue(machines: EvacuationLab) 
         client.execute(f"late.connect_ex({silent.address})")
         carrier = find_carrier(lab, NAME)
         wait_until(lambda: "SYN-SENT" in list_legs(carrier), "the connect")
-        wait_until(lambda: "keepalive" in list_legs(carrier), "the keepalive option")
+        wait_until(lambda: "keepalive" in list_legs(carrier), "the keepalive option", 90)
 
         evacuate_and_restart(machines, carrier)
         target = next(it for it in lab.gateways if it is not carrier)

@@ -108,12 +108,12 @@ def test_keepalive_holds_idle_flows_and_frees_vanished_clients(network: Lab) -> 
 
 def test_moves_need_no_source_port_per_client(network: Lab) -> None:
     gateway, names = network.gateways[0], [f"ports-{index}" for index in range(10)]
-    # The gateway is shared, and may have redialled a service that an earlier test deleted.
-    metric = 'splice_gateway_link_failures_total{reason="dial"}'
-    initial_failure_count = gateway.read_metrics()[metric]
     with network.enter_namespace(gateway.name):
         subprocess.run(["sysctl", "-qw", "net.ipv4.ip_local_port_range=40000 40999"], check=True)
     addresses = [(gateway.public_ip, network.create_service(name, "tcp")["tcp"]) for name in names]
+    # The gateway is shared, and may have redialled a service that an earlier test deleted.
+    metric = 'splice_gateway_link_failures_total{reason="dial"}'
+    initial_failure_count = gateway.read_metrics()[metric]
     with network.enter_namespace("clients-1"):
         clients = [socket.create_connection(item, SOCKET_TIMEOUT_S) for item in addresses * 500]
     check_ledger_replies(clients, 1)

@@ -30,8 +30,9 @@ def test_quic_connections_and_udp_flows_outlive_every_gateway(tmp_path: Path) ->
             newcomers.append(stack.enter_context(Player(SHARED_IP, ports[len(newcomers) % 2])))
         newcomers[-1].exchange()
 
+    options = NO_OWN_ADDRESSES, LONG_KEEPALIVE, "--set=gateway.udp.idle_timeout_ms=600000"
     with (
-        run_shared_lab(tmp_path, "--hosts=1", NO_OWN_ADDRESSES, LONG_KEEPALIVE) as machines,
+        run_shared_lab(tmp_path, "--hosts=1", *options) as machines,
         contextlib.ExitStack() as stack,
     ):
         lab, (ledger,) = machines.lab, machines.create_ledgers(1, schemes=QUIC_SCHEMES)

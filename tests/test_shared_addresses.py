@@ -78,7 +78,8 @@ def test_every_gateway_is_evacuated_killed_and_brought_back_without_a_reset(
     # The lab's certificate does not name the shared address.
     (tmp_path / ".curlrc").write_text(f"connect-to = localhost::{SHARED_IP}:\n")
     monkeypatch.setenv("CURL_HOME", str(tmp_path))
-    with run_shared_lab(tmp_path / "lab", "--hosts=2") as machines:
+    long_linger = "--set=gateway.timeouts.linger_ms=600000"
+    with run_shared_lab(tmp_path / "lab", "--hosts=2", long_linger) as machines:
         lab, ledgers = machines.lab, machines.create_ledgers(2)
         with (
             run_openssl(ledgers[0], SHARED_IP),

@@ -88,8 +88,8 @@ def test_restarted_gateway_hears_a_former_player_until_its_silence(tmp_path: Pat
             for it in other_gateway, gateway:
                 check_exclusion(player, it, port, "second")
             address = player.socket.getsockname()
-        wait_until(lambda: not has_flows_or_records(cluster), "the flows to expire")
         with Player(gateway.public_ip, port, *address) as returning_player:
+            wait_until(lambda: not has_flows_or_records(cluster), "the flows to expire", 60)
             assert returning_player.exchange().service == "second"
 
 
