@@ -61,6 +61,11 @@ impl SharedDatagrams {
         self.ownerless.lock().insert(key, Instant::now() + OWNERLESS_DURATION);
     }
 
+    pub(super) fn remove_marks(&self, keys: &[FlowKey]) {
+        let mut ownerless = self.ownerless.lock();
+        keys.iter().for_each(|key| _ = ownerless.remove(key));
+    }
+
     pub(super) fn remove_expired_marks(&self) {
         let now = Instant::now();
         self.ownerless.lock().retain(|_, end| now < *end);

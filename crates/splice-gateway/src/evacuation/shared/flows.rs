@@ -117,7 +117,10 @@ impl HeldFlows {
         let keys = paths.map(|FlowPath { client_address, public_address }| {
             FlowKey::Udp(Flow { client_address, public_address })
         });
-        self.hold_keys(&router, Kind::Udp, keys.collect());
+        let keys = Vec::from_iter(keys);
+        // A new flow's mark would keep its datagrams from the locator after the export.
+        router.data_path.shared_datagrams.remove_marks(&keys);
+        self.hold_keys(&router, Kind::Udp, keys);
     }
 
     /// Routes the buffered frames. `new_owner` names the target of a committed batch.
