@@ -64,7 +64,7 @@ BUGS = [
     ),
     Bug(
         "resume one byte off",
-        "splice-proto/src/tunnel/checkpoint.rs",
+        "splice-proto/src/tunnel/segment_runs.rs",
         "let start_index = std::mem::take(&mut start_index);",
         "let start_index = std::mem::take(&mut start_index).saturating_sub(IS_ENABLED.into());",
         "P2",
