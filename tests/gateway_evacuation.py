@@ -67,8 +67,8 @@ class EvacuationLab:
         wait_until(lambda: self.get_advertised_ips(gateway) is not None, "its heartbeat")
 
     def get_advertised_ips(self, gateway: Node) -> list[str] | None:
-        entries = self.lab.run_json("gateway", "list")
-        load = next(entry["load"] for entry in entries if entry["name"] == gateway.name)
+        loads = {entry["name"]: entry["load"] for entry in self.lab.run_json("gateway", "list")}
+        load = loads[gateway.name]
         return load["profile"]["public_ips"] if load else None
 
     def run_ip(self, member: str, *arguments: str) -> str:

@@ -164,7 +164,8 @@ def test_runbook_patches_every_gateway_and_host_without_a_reset(tmp_path: Path) 
         for agent in lab.agents:
             lab.run_command("host", "evacuate", agent.name)
             agent.kill()
-            machines.start_gateway(agent)
+            lab.restart_node(agent)
+            wait_until(agent.is_ready, f"{agent.name} to be ready")
             lab.run_command("host", "uncordon", agent.name)
 
     def open_short_connection() -> None:
