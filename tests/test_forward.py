@@ -314,6 +314,9 @@ def test_server_learns_that_a_client_left_an_event_stream_without_chunks(cluster
         assert count_closes() == 1
 
 
+# Linux refuses to pass a descriptor while the sender's user has more in flight than the sender's
+# RLIMIT_NOFILE. A gateway upgrade in another test can exceed this server's limit of 200.
+@pytest.mark.exclusive
 def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:
     command = wrap_in_sidecar(["node", "--eval", ECHO_SERVER], "--forward=127.0.0.1:0")
     ports = cluster.create_service("crowded", "tcp", command=["prlimit", "--nofile=200", *command])
