@@ -182,11 +182,16 @@ def instance(small_cluster: Cluster) -> Iterator[Instance]:
         client.close()
 
 
-# On a loaded machine, the clients prolong the holder's pause. Partial WebSocket messages then reach
-# their stall timeout of 2 s, and control moves the holder as unreachable.
+# On a loaded machine, the clients prolong the holder's pause, and control moves it as unreachable.
 @pytest.mark.exclusive
 @pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
 def test_memory_is_bounded_when_the_service_stops_reading(instance: Instance, scheme: str) -> None:
+    def count_timeouts() -> float:
+        """Count the WebSocket clients whose partial message has stalled for 2 s."""
+        metric = 'closes_total{reason="client_timeout"}'
+        return instance.cluster.gateways[0].read_gateway_metric(metric) if scheme == "ws" else 0
+
+    initial_timeout_count = count_timeouts()
     # Windows grow while the service reads.
     instance.open_streams(f"read {BUDGET_BYTES // 8 // STREAM_COUNT}", scheme)
     partial_senders = instance.fill_reassembly_pool() if scheme == "ws" else []
@@ -203,7 +208,8 @@ def test_memory_is_bounded_when_the_service_stops_reading(instance: Instance, sc
         instance.count_streams()
         instance.send_until_blocked()
     instance.check_memory_across_move()
-    assert instance.count_streams() == STREAM_COUNT + len(partial_senders)
+    expected_count = STREAM_COUNT + len(partial_senders) + initial_timeout_count
+    wait_until(lambda: instance.count_streams() + count_timeouts() == expected_count, "all streams")
 
 
 @pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
