@@ -18,6 +18,8 @@ from lab import Lab, run_lab
 
 # Each request and reply of service a contains this.
 PAYLOAD_MARKER = "a/gateway-"
+# A pcap filter: the IP packet is longer than its IP and TCP headers.
+HAS_TCP_PAYLOAD = "ip[2:2] > ((ip[0] & 0xf) << 2) + ((tcp[12] & 0xf0) >> 2)"
 
 
 @pytest.fixture
@@ -77,13 +79,22 @@ def test_stale_gateway_sends_nothing_readable_to_the_next_owner(lab: Lab) -> Non
 
 @pytest.mark.full_matrix
 def test_retransmissions_of_a_dead_link_are_unreadable_to_the_next_owner(lab: Lab) -> None:
-    """The holder dies behind a partition, so no FIN or RST reaches the gateway."""
+    """The holder dies behind a partition, so no FIN or RST reaches the gateway.
+
+    TCP retransmits only the first unacknowledged segment, which may hold no request. The test
+    therefore also checks every segment that the gateway sent, since any of them could be first.
+    """
     service_a, service_b = RecordedService(lab, "a"), RecordedService(lab, "b")
     service_a.history.is_takeover_allowed = True
     old_holder, gateway = service_a.read_route()["holder"], lab.gateways[0]
     old_ip = old_holder["private_address"].partition(":")[0]
     next_host = select_next_host(lab, service_a, service_b)
-    with capture_packets(lab, next_host, "private") as capture, run_checked_load(service_a):
+    with (
+        capture_packets(lab, next_host, "private") as capture,
+        capture_packets(lab, gateway.name, "private") as link_capture,
+        capture_packets(lab, gateway.name, "public") as public_capture,
+        run_checked_load(service_a),
+    ):
         with lab.enter_namespace(gateway.name):
             command = ["ss", "-Htn", "state", "established", "dst", old_ip]
             rows = subprocess.check_output(command, text=True).splitlines()
@@ -99,9 +110,12 @@ def test_retransmissions_of_a_dead_link_are_unreadable_to_the_next_owner(lab: La
                 service_a.run_move()
             move_to_address(service_b, next_host, old_holder)
         port_filter = " or ".join(f"src port {port}" for port in link_ports)
-        retransmissions = f"src {gateway.ip} and ({port_filter}) and greater 200"
-        wait_until(lambda: capture.count_packets(retransmissions), "a retransmission")
+        link_segments = f"src {gateway.ip} and ({port_filter}) and {HAS_TCP_PAYLOAD}"
+        wait_until(lambda: capture.count_packets(link_segments), "a retransmission")
         lab.heal_partitions()
         with run_checked_load(service_b):
             pass
+    assert public_capture.contains_text(PAYLOAD_MARKER)
+    assert link_capture.count_packets(f"{link_segments} and greater 200") > 0
+    assert not link_capture.contains_text(PAYLOAD_MARKER)
     assert not capture.contains_text(PAYLOAD_MARKER)
