@@ -46,10 +46,23 @@ thread got an ignored signal about every millisecond, through 40 moves. All 28,5
 So a socket's timeout counts from the first interruption: it is never early, and at most twice as long. For `epoll_wait` that would delay
 every timer of an event loop, so it still fails with `EINTR`, as it does after `SIGSTOP`.
 
-**The call's file is unknown.** At the stop only the descriptor's number remains. If another thread has closed and reused it, the rest goes to the
-new file. The kernel's own restart of a call, and a program's loop over short counts, do the same, but only after a signal that Linux delivers.
+**The call's file is unknown.** The kernel drops its reference before the stop, so only the descriptor's number remains. The first version continued
+every call by that number. If another thread had closed and reused it, the rest of a `write` went to another client, and the count claimed success.
 
-**Another thread can take the signal.** The kernel wakes one thread for a signal to the process, but any thread that enters its signal handling
+| option | assessment |
+|---|---|
+| Compare the file with `kcmp` or by its inode | There is nothing to compare with at the first interruption. It works from then on, and guards the engine's own `poll`. |
+| Report `close`, `dup2`, `dup3` and `close_range` | The only exact way, and not built. It adds a stop of 25 µs or more to each `close` of every server, and a search for the blocked threads. A filter cannot be limited to blocking descriptors. The call could still only fail. |
+| Compare the socket's age with the thread's last run | A signal's wakeup overwrites that time, and a socket has no creation time. |
+| Compare the send queue's tail with the buffer | Only TCP shows its queue, and two clients may get the same broadcast. |
+| End every call of a threaded process with `EINTR` | Linux never does that without a handler. Each move would end the idle connections of a server with a thread for each. |
+| **Continue a partial transfer only in a process that has never had a second thread** | Chosen. Nothing else can change its descriptors. |
+
+In other processes the call returns its count, as after `SIGSTOP`. The cost is that a threaded program which ignores short counts loses the rest again.
+Counting the threads at the stop would not do, because the closing thread may have exited. A move's target cannot know that, so the source clears the call's number.
+A call without progress still restarts by its number. The kernel does that itself after `SIGSTOP` and after each handler with `SA_RESTART`, and the guarantees state it as a limit.
+
+**Another thread could take the signal,** while threaded processes still continued their transfers. The kernel wakes one thread for a signal to the process, but any thread that enters its signal handling
 first dequeues it. The woken thread then returns its short count without a stop. Writes of 128 KiB to a pipe, with two `SIGWINCH` each, in a
 debug build at a load of 65 on 32 cores:
 
@@ -59,5 +72,5 @@ debug build at a load of 65 on 32 cores:
 | One that sleeps | 0 | 0 |
 | One that changes its signal mask in a loop | 0 | 7 |
 
-Both would end if no thread were woken at all, that is, if every thread blocked the ignored signals. The engine would then have to emulate the
+A signal would cause none of this if no thread were woken at all, that is, if every thread blocked the ignored signals. The engine would then have to emulate the
 mask in `sigprocmask`, `sigaction`, `sigreturn`, `ppoll`, `signalfd` and `execve`. That was not built.

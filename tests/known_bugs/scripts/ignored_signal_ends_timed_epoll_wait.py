@@ -1,4 +1,4 @@
-"""A signal that a server ignores must not end its `epoll_wait` with a timeout."""
+"""A signal that a server ignores ends its `epoll_wait` with a timeout, as `SIGSTOP` does."""
 
 import socket
 

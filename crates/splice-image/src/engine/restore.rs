@@ -313,6 +313,9 @@ impl Restorer {
         state.push_dumpable(&mut batch);
         batch.run(tracer, tracee)?;
 
+        if threads.len() > 1 {
+            self.program.monitor.continuations.lock().mark_threaded(host_pid);
+        }
         let mut calls = self.program.interrupted_calls.lock();
         for (thread, host_tid) in threads.iter_mut().zip(&host_tids) {
             // The handshake ended during the stop. Another `connect` would fail with `EISCONN`.

@@ -177,9 +177,10 @@ impl Stopper<'_> {
         while let Some(host_tid) = self.wait_for_interrupt(stopped, &mut running, deadline)? {
             let continuations = &self.program.monitor.continuations;
             continuations.lock().restore_registers(host_tid)?;
-            let registers = requests::get_registers(host_tid)?;
+            let mut registers = requests::get_registers(host_tid)?;
             let result = is_in_vdso(&stopped.process, &mut vdso_range, &registers);
             if result.as_ref().is_ok_and(|is_inside| !is_inside) {
+                continuations.lock().end_unsafe_transfer(host_tid, &mut registers);
                 let signal_mask = requests::get_signal_mask(host_tid)?;
                 let sleep_start_ns =
                     sleeps.get(&host_tid).and_then(|sleep| sleep.confirm(host_tid));

@@ -3,7 +3,9 @@
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
+import select
 import signal
 import socket
 import struct
@@ -16,39 +18,84 @@ libc = ctypes.CDLL(None, use_errno=True)
 Case = Iterator[None]
 CONTENT_LENGTH = 4 << 20
 CALL_TIMEOUT_S = 2
-# The numbers of `poll`, and of the reads and writes in which the cases block.
-BLOCKING_CALLS = ("0", "1", "7", "20", "40", "43", "44", "45", "46", "47", "275", "299", "307")
+# The numbers of `poll` and `epoll_wait`, and of the reads and writes in which the cases block.
+BLOCKING_CALLS = (
+    "0",
+    "1",
+    "7",
+    "20",
+    "40",
+    "43",
+    "44",
+    "45",
+    "46",
+    "47",
+    "232",
+    "275",
+    "299",
+    "307",
+)
 
 
-class Call(threading.Thread):
-    """Runs `function` in a thread. Its result is a negated `errno` if a C function has failed."""
+class Call:
+    """Runs `function` in a process whose only descriptors are `files`, or else in a thread.
 
-    def __init__(self, function: Callable[[], int]) -> None:
-        super().__init__(daemon=True)
-        self.function, self.result, self.duration_s = function, 0, 0.0
+    Its result is a negated `errno` if a C function has failed.
+    """
+
+    def __init__(self, function: Callable[[], int], *files: int | socket.socket) -> None:
+        self.function, self.shared_state = function, create_shared_buffer(24)
         CALLS.append(self)
-        self.start()
+        if not files:
+            thread = threading.Thread(target=self.run, daemon=True)
+            thread.start()
+            self.pid, self.tid = os.getpid(), thread.native_id
+        elif pid := os.fork():
+            self.pid = self.tid = pid
+        else:
+            kept_fds = [it if isinstance(it, int) else it.fileno() for it in files]
+            for fd in set(range(3, 256)).difference(kept_fds):
+                libc.close(fd)
+            self.run()
+            os._exit(0)
 
     def run(self) -> None:
-        start_time, result = time.monotonic(), self.function()
-        self.result = -ctypes.get_errno() if result == -1 else result
-        self.duration_s = time.monotonic() - start_time
+        start_time = time.monotonic()
+        try:
+            result = self.function()
+        except OSError as error:
+            result = -(error.errno or 0)
+        else:
+            result = -ctypes.get_errno() if result == -1 else result
+        self.shared_state[8:] = struct.pack("qd", result, time.monotonic() - start_time)
+        self.shared_state[0] = 1
+
+    def is_alive(self) -> bool:
+        return not self.shared_state[0]
+
+    def get_outcome(self) -> tuple[int, float]:
+        """Wait for the call's end, and return its result and its duration in seconds."""
+        while self.is_alive():
+            time.sleep(0.001)
+        return struct.unpack("qd", self.shared_state[8:])
 
     def get_result(self) -> int:
-        self.join()
-        return self.result
+        return self.get_outcome()[0]
 
     def is_blocked_or_finished(self) -> bool:
         with contextlib.suppress(OSError):
-            task = Path(f"/proc/self/task/{self.native_id}")
+            task = Path(f"/proc/{self.pid}/task/{self.tid}")
             call = (task / "syscall").read_text()
-            return (
-                call.split()[0] in BLOCKING_CALLS and "State:\tS" in (task / "status").read_text()
-            )
-        return True
+            if call.split()[0] in BLOCKING_CALLS and "State:\tS" in (task / "status").read_text():
+                return True
+        return not self.is_alive()
 
 
 CALLS: list[Call] = []
+
+
+def create_shared_buffer(length: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, length))
 
 
 def wait_for_calls() -> None:
@@ -58,7 +105,7 @@ def wait_for_calls() -> None:
 
 def signal_calls(number: int) -> None:
     for call in CALLS:
-        libc.tgkill(os.getpid(), call.native_id, number)
+        libc.tgkill(call.pid, call.tid, number)
     wait_for_calls()
 
 
@@ -85,17 +132,15 @@ def read_exactly(fd: int, length: int) -> bytes:
 def check_output(pairs: list[tuple[int, int]], send: Callable[[int, bytes], int]) -> Case:
     content = os.urandom(CONTENT_LENGTH)
 
-    def send_and_close(fd: int) -> int:
-        with open(fd, "wb"):
-            return send(fd, content)
-
-    calls = [Call(lambda fd=writer: send_and_close(fd)) for _, writer in pairs]  # type: ignore[misc]
+    calls = [Call(lambda fd=fd: send(fd, content), fd) for _, fd in pairs]  # type: ignore[misc]
+    for _, writer in pairs:
+        os.close(writer)
     yield
     starts = [read_exactly(reader, CONTENT_LENGTH // 2) for reader, _ in pairs]
     yield
     for call, start, (reader, _) in zip(calls, starts, pairs, strict=True):
         received = start + read_exactly(reader, CONTENT_LENGTH)
-        assert call.get_result() == CONTENT_LENGTH, call.result
+        assert call.get_result() == CONTENT_LENGTH, call.get_result()
         assert received == content
 
 
@@ -139,24 +184,24 @@ def blocked_splice() -> Case:
     content = os.urandom(libc.fcntl(writer, 1031, 1 << 20))  # F_SETPIPE_SZ
     os.write(writer, content)
     # The call ends with the pipe's content, although it may transfer more.
-    call = Call(lambda: os.splice(reader, sender.fileno(), 2 * len(content)))
+    call = Call(lambda: os.splice(reader, sender.fileno(), 2 * len(content)), reader, sender)
     yield
     receiver.settimeout(60)
     assert receiver.makefile("rb").read(len(content)) == content
-    assert call.get_result() == len(content), call.result
+    assert call.get_result() == len(content), call.get_result()
 
 
 def blocked_receive_of_all_bytes() -> Case:
     pairs = [create_tcp_pair(), socket.socketpair(), create_tcp_pair(), create_tcp_pair()]
-    buffers = [bytearray(9) for _ in pairs]
-    vector = [memoryview(buffers[2])[:4], memoryview(buffers[2])[4:]]
+    buffers = [create_shared_buffer(9) for _ in pairs]
+    vector = [buffers[2][:4], buffers[2][4:]]
     pairs[3][0].setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 9)
     pairs[3][1].send(b"abc")
     calls = [
-        Call(lambda: pairs[0][0].recv_into(buffers[0], 9, socket.MSG_WAITALL)),
-        Call(lambda: pairs[1][0].recv_into(buffers[1], 9, socket.MSG_WAITALL)),
-        Call(lambda: pairs[2][0].recvmsg_into(vector, 0, socket.MSG_WAITALL)[0]),
-        Call(lambda: pairs[3][0].recv_into(buffers[3])),
+        Call(lambda: pairs[0][0].recv_into(buffers[0], 9, socket.MSG_WAITALL), pairs[0][0]),
+        Call(lambda: pairs[1][0].recv_into(buffers[1], 9, socket.MSG_WAITALL), pairs[1][0]),
+        Call(lambda: pairs[2][0].recvmsg_into(vector, 0, socket.MSG_WAITALL)[0], pairs[2][0]),
+        Call(lambda: pairs[3][0].recv_into(buffers[3]), pairs[3][0]),
     ]
     for part in b"abc", b"def":
         for _, sender in pairs[:3]:
@@ -172,10 +217,10 @@ def blocked_receive_of_all_bytes() -> Case:
 def blocked_peek_of_all_bytes() -> Case:
     receiver, sender = create_tcp_pair()
     sender.send(b"abc")
-    call = Call(lambda: len(receiver.recv(6, socket.MSG_WAITALL | socket.MSG_PEEK)))
+    call = Call(lambda: len(receiver.recv(6, socket.MSG_WAITALL | socket.MSG_PEEK)), receiver)
     yield
     sender.send(b"def")
-    assert call.get_result() == 6, call.result
+    assert call.get_result() == 6, call.get_result()
     assert receiver.recv(9) == b"abcdef"
 
 
@@ -186,9 +231,9 @@ def blocked_calls_before_a_close() -> Case:
     for _, peer in pairs[:2]:
         peer.send(b"abc")
     calls = [
-        Call(lambda: len(reset_input.recv(9, socket.MSG_WAITALL))),
-        Call(lambda: len(finished_input.recv(9, socket.MSG_WAITALL))),
-        Call(lambda: reset_output.send(bytes(4 * CONTENT_LENGTH))),
+        Call(lambda: len(reset_input.recv(9, socket.MSG_WAITALL)), reset_input),
+        Call(lambda: len(finished_input.recv(9, socket.MSG_WAITALL)), finished_input),
+        Call(lambda: reset_output.send(bytes(4 * CONTENT_LENGTH)), reset_output),
     ]
     yield
     assert all(call.is_alive() for call in calls)
@@ -207,17 +252,16 @@ def blocked_output_before_a_broken_pipe() -> Case:
     file = os.memfd_create("content")
     os.pwrite(file, bytes(CONTENT_LENGTH), 0)
     calls = [
-        Call(lambda: os.write(writer, bytes(CONTENT_LENGTH))),
-        Call(lambda: os.sendfile(sender.fileno(), file, 0, CONTENT_LENGTH)),
+        Call(lambda: os.write(writer, bytes(CONTENT_LENGTH)), writer),
+        Call(lambda: os.sendfile(sender.fileno(), file, 0, CONTENT_LENGTH), sender, file),
     ]
     yield
     assert all(call.is_alive() for call in calls)
     os.close(reader)
     sender.shutdown(socket.SHUT_WR)
     read_exactly(receiver.fileno(), CONTENT_LENGTH)
-    for call in calls:
-        call.join(30)
-        assert 0 < call.result < CONTENT_LENGTH, (calls.index(call), call.result)
+    results = [call.get_result() for call in calls]
+    assert all(0 < result < CONTENT_LENGTH for result in results), results
 
 
 def transfer_messages(
@@ -231,11 +275,11 @@ def transfer_messages(
 
 def blocked_messages() -> Case:
     outgoing, incoming = (socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in range(2))
-    content, buffer = os.urandom(1000), ctypes.create_string_buffer(3)
+    content, buffer = os.urandom(1000), (ctypes.c_char * 3).from_buffer(create_shared_buffer(3))
     output = ctypes.create_string_buffer(content, len(content))
     calls = [
-        Call(lambda: transfer_messages(libc.sendmmsg, outgoing[0].fileno(), output)),
-        Call(lambda: transfer_messages(libc.recvmmsg, incoming[0].fileno(), buffer)),
+        Call(lambda: transfer_messages(libc.sendmmsg, outgoing[0].fileno(), output), outgoing[0]),
+        Call(lambda: transfer_messages(libc.recvmmsg, incoming[0].fileno(), buffer), incoming[0]),
     ]
     for message in b"a", b"b":
         incoming[1].send(message)
@@ -269,7 +313,82 @@ def case_receive_with_a_timeout() -> Case:
     signal_calls(signal.SIGWINCH)
     yield
     sender.send(b"!")
-    assert call.get_result() == 1, call.result
+    assert call.get_result() == 1, call.get_result()
+
+
+def is_readable(fd: int | socket.socket) -> bool:
+    return bool(select.select([fd], [], [], 0)[0])
+
+
+def blocked_write_on_a_reused_descriptor() -> Case:
+    (receiver, sender), (other_receiver, other_sender) = create_tcp_pair(), create_tcp_pair()
+    call = Call(lambda: os.write(sender.fileno(), bytes(CONTENT_LENGTH)))
+    wait_for_calls()
+    original = sender.dup()
+    os.dup2(other_sender.fileno(), sender.fileno())
+    yield
+    assert not is_readable(other_receiver)
+    original.close()
+    assert len(read_exactly(receiver.fileno(), CONTENT_LENGTH)) == call.get_result()
+
+
+def blocked_receive_on_a_reused_descriptor() -> Case:
+    (receiver, sender), (other_receiver, other_sender) = socket.socketpair(), socket.socketpair()
+    sender.send(b"abc"), other_sender.send(b"other")
+    call = Call(lambda: len(receiver.recv(8, socket.MSG_WAITALL)))
+    wait_for_calls()
+    os.dup2(other_receiver.fileno(), receiver.fileno())
+    yield
+    assert call.get_result() == 3, call.get_result()
+    assert other_receiver.recv(9) == b"other"
+
+
+def blocked_write_after_the_exit_of_the_closing_thread() -> Case:
+    (reader, writer), (other_reader, other_writer) = os.pipe(), os.pipe()
+
+    def reuse_descriptor() -> None:
+        select.select([reader], [], [])
+        os.dup2(other_writer, writer)
+
+    def write_content() -> int:
+        threading.Thread(target=reuse_descriptor).start()
+        return os.write(writer, bytes(CONTENT_LENGTH))
+
+    call = Call(write_content, reader, writer, other_writer)
+    select.select([reader], [], [])
+    while len(os.listdir(f"/proc/{call.pid}/task")) > 1:
+        time.sleep(0.001)
+    yield
+    assert not is_readable(other_reader)
+    assert call.get_result() == libc.fcntl(writer, 1032)  # F_GETPIPE_SZ
+
+
+def blocked_timeout_before_a_reuse_of_its_descriptor() -> Case:
+    """The engine's `poll` must not lead the call to the new socket."""
+    (receiver, sender), (other_receiver, other_sender) = socket.socketpair(), socket.socketpair()
+    buffer = ctypes.create_string_buffer(9)
+    call = Call(lambda: libc.recv(set_timeouts(receiver, 1000), buffer, 9, 0))
+    yield
+    while not Path(f"/proc/self/task/{call.tid}/syscall").read_text().startswith("7 "):
+        time.sleep(0.001)
+    other_sender.send(b"other")
+    os.dup2(other_receiver.fileno(), receiver.fileno())
+    sender.send(b"abc")
+    assert call.get_result() == -errno.EINTR, call.get_result()
+    assert other_receiver.recv(9) == b"other"
+
+
+def blocked_calls_that_end_as_after_sigstop() -> Case:
+    """A timed wait for events fails, and one of several threads gets its count so far."""
+    (_, writer), poller = os.pipe(), select.epoll()
+    buffer = ctypes.create_string_buffer(CONTENT_LENGTH)
+    calls = [
+        Call(lambda: libc.epoll_wait(poller.fileno(), buffer, 1, 1_000_000)),
+        Call(lambda: libc.write(writer, buffer, CONTENT_LENGTH)),
+    ]
+    yield
+    results = [call.get_result() for call in calls]
+    assert results == [-errno.EINTR, libc.fcntl(writer, 1032)], results  # F_GETPIPE_SZ
 
 
 def end_calls_with_handler() -> Case:
@@ -278,9 +397,9 @@ def end_calls_with_handler() -> Case:
     buffer = ctypes.create_string_buffer(CONTENT_LENGTH)
     pairs[0][1].send(b"abc")
     calls = [
-        Call(lambda: libc.recv(pairs[0][0].fileno(), buffer, 9, socket.MSG_WAITALL)),
+        Call(lambda: libc.recv(pairs[0][0].fileno(), buffer, 9, socket.MSG_WAITALL), pairs[0][0]),
         Call(lambda: libc.recv(set_timeouts(pairs[1][0], 1000), buffer, 9, 0)),
-        Call(lambda: libc.write(writer, buffer, CONTENT_LENGTH)),
+        Call(lambda: libc.write(writer, buffer, CONTENT_LENGTH), writer),
     ]
     yield
     assert all(call.is_alive() for call in calls)
@@ -297,27 +416,28 @@ def start_calls_with_timeouts() -> Case:
     calls = [
         Call(lambda: libc.read(idle, buffer, 9)),
         Call(lambda: libc.accept(set_timeouts(server, CALL_TIMEOUT_S), None, None)),
-        Call(lambda: libc.recv(partial, buffer, 9, socket.MSG_WAITALL)),
-        Call(lambda: libc.write(full, buffer, len(buffer))),
+        Call(lambda: libc.recv(partial, buffer, 9, socket.MSG_WAITALL), partial),
+        Call(lambda: libc.write(full, buffer, len(buffer)), full),
     ]
     yield
     *results, written_length = (call.get_result() for call in calls)
     assert results == [-errno.EAGAIN, -errno.EAGAIN, 3], results
     assert 0 < written_length < len(buffer), written_length
     # The kernel counts a socket's timeout in ticks.
-    durations_s = [call.duration_s for call in calls]
+    durations_s = [call.get_outcome()[1] for call in calls]
     assert min(durations_s) > CALL_TIMEOUT_S - 0.1, durations_s
 
 
 def read_random_bytes_under_signals() -> None:
-    buffer, device = ctypes.create_string_buffer(16 << 20), os.open("/dev/urandom", os.O_RDONLY)
-    for function in (
-        lambda: libc.syscall(318, buffer, len(buffer), 0),  # getrandom
-        lambda: libc.read(device, buffer, len(buffer)),
+    buffer = (ctypes.c_char * (16 << 20)).from_buffer(create_shared_buffer(16 << 20))
+    device = os.open("/dev/urandom", os.O_RDONLY)
+    for function, fds in (
+        (lambda: libc.syscall(318, buffer, len(buffer), 0), []),  # getrandom
+        (lambda: libc.read(device, buffer, len(buffer)), [device]),
     ):
-        call = Call(function)
+        call = Call(function, *fds)
         while call.is_alive():
-            libc.tgkill(os.getpid(), call.native_id, signal.SIGWINCH)
+            libc.tgkill(call.pid, call.tid, signal.SIGWINCH)
             time.sleep(0.001)
-        assert call.get_result() == len(buffer), call.result
+        assert call.get_result() == len(buffer), call.get_result()
         assert bytes(32) not in buffer.raw

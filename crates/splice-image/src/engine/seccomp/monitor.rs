@@ -61,6 +61,10 @@ impl Monitor {
                 self.remove_thread(tid);
                 deliver_signal(tid, 0)
             }
+            Stop::Event { event: libc::PTRACE_EVENT_CLONE, .. } => {
+                self.continuations.lock().mark_threaded(tid);
+                deliver_signal(tid, 0)
+            }
             Stop::Event { .. } => deliver_signal(tid, 0),
         };
     }
@@ -122,6 +126,10 @@ impl Monitor {
     fn start_call(&self, tid: i32) -> io::Result<()> {
         let data = get_reported_call(tid)?;
         let call = Sysno::new(data.nr as usize).filter(|_| data.arch == AUDIT_ARCH_X86_64);
+        // The filter allows a thread's usual flags, so this `clone` is of another kind.
+        if call == Some(Sysno::clone) && data.args[0] & libc::CLONE_FILES as u64 != 0 {
+            self.continuations.lock().has_shared_table = true;
+        }
         match (call, self.launch.get()) {
             (Some(call), _) if IDENTITY_CALLS.contains(&call) => {}
             (Some(Sysno::inotify_add_watch), Some(launch)) => {

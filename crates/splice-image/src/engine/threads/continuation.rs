@@ -2,19 +2,25 @@
 //!
 //! The thread makes further calls from the same `syscall` instruction, and runs none of its own code
 //! in between. At every other stop it first gets its original registers back, with the count so far.
-//! So a signal handler and an image see an ordinary short count. See `journal/image-blocking-calls.md`.
+//! So a signal handler and an image see an ordinary short count.
+//!
+//! A stop leaves only the number of the call's descriptor, which another thread may have closed and
+//! reused. So only a process's sole thread continues a partial transfer. In the others it ends with
+//! its count, as after `SIGSTOP`. See `journal/image-blocking-calls.md`.
 
 use std::io;
 
 use nix::sys::ptrace;
 use nix::unistd::Pid;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::time::ClockId;
 use syscalls::Sysno;
 use zerocopy::IntoBytes;
 
 use super::interrupted::{ERESTARTNOHAND, INSTRUCTION_LENGTH, is_interruption};
-use super::remainder::{Remainder, SocketWait, find_remainder, may_have_remainder};
+use super::remainder::{
+    Remainder, SocketWait, find_remainder, is_partial_transfer, may_have_remainder,
+};
 use crate::engine::batch::words;
 use crate::engine::process::{Fields, Process, ThreadMemory};
 use crate::engine::sys::ptrace::{Registers, deliver_signal, get_registers, set_registers};
@@ -29,6 +35,10 @@ pub struct Continuations {
     steps: FxHashMap<i32, Step>,
     /// When the socket's timeout ends, in the host's monotonic clock. It outlasts a step.
     deadlines_ns: FxHashMap<i32, i64>,
+    /// The threads that have had a sibling, which may have exited since. It has every such leader.
+    threaded_tids: FxHashSet<i32>,
+    /// Whether any two processes have shared a descriptor table.
+    pub has_shared_table: bool,
 }
 
 /// A call that a thread makes for the engine.
@@ -45,8 +55,7 @@ struct Step {
 impl Continuations {
     /// Resumes `tid` from a stop in the kernel's signal handling, at which it has `registers`.
     pub fn resume_thread(&mut self, tid: i32, registers: Registers) -> io::Result<()> {
-        let read_pid = || Fields::read(format!("/proc/{tid}/status")).ok()?.parse("Tgid").ok();
-        match may_have_remainder(&registers).then(read_pid).flatten() {
+        match may_have_remainder(&registers).then(|| read_host_pid(tid)).flatten() {
             Some(host_pid) => self.continue_call(tid, host_pid, registers),
             None => self.end_call(tid, 0),
         }
@@ -54,13 +63,33 @@ impl Continuations {
 
     /// Resumes `tid` with the result that it has, and delivers `signal`.
     pub fn end_call(&mut self, tid: i32, signal: i32) -> io::Result<()> {
-        self.remove_thread(tid);
+        self.steps.remove(&tid);
+        self.deadlines_ns.remove(&tid);
         deliver_signal(tid, signal)
     }
 
     pub fn remove_thread(&mut self, tid: i32) {
         self.steps.remove(&tid);
         self.deadlines_ns.remove(&tid);
+        self.threaded_tids.remove(&tid);
+    }
+
+    /// Records that `tid` has another thread in its process.
+    pub fn mark_threaded(&mut self, tid: i32) {
+        self.threaded_tids.insert(tid);
+    }
+
+    /// Clears the call's number if it may not continue, which the target of a move could not tell.
+    pub fn end_unsafe_transfer(&self, tid: i32, registers: &mut Registers) {
+        if is_partial_transfer(registers)
+            && read_host_pid(tid).is_none_or(|host_pid| self.shares_descriptors(tid, host_pid))
+        {
+            registers.orig_rax = -1;
+        }
+    }
+
+    fn shares_descriptors(&self, tid: i32, host_pid: i32) -> bool {
+        tid != host_pid || self.has_shared_table || self.threaded_tids.contains(&tid)
     }
 
     /// Undoes a step that has not begun. Call it first at each stop in the kernel's signal handling.
@@ -93,6 +122,9 @@ impl Continuations {
     }
 
     fn continue_call(&mut self, tid: i32, host_pid: i32, registers: Registers) -> io::Result<()> {
+        if is_partial_transfer(&registers) && self.shares_descriptors(tid, host_pid) {
+            return self.return_final_result(tid, registers);
+        }
         let process = Process::open(host_pid).ok();
         let Some(remainder) = process.and_then(|it| find_remainder(&it, tid, &registers)) else {
             return self.return_result(tid, registers);
@@ -153,6 +185,7 @@ impl Continuations {
         let is_output = entry[2] as i16 == libc::POLLOUT;
         let failure_events = libc::POLLERR | if is_output { libc::POLLHUP } else { 0 };
         match result {
+            _ if step.has_lost_socket() => self.return_interruption(tid, registers),
             0 if self.has_expired(tid) => self.return_timeout(tid, &step),
             _ if result == 0 || is_interruption(result) => {
                 self.continue_call(tid, step.host_pid, registers)
@@ -171,6 +204,9 @@ impl Continuations {
         let Step { mut registers, remainder, host_pid, .. } = step;
         let is_spurious_wakeup =
             result == -i64::from(libc::EAGAIN) && remainder.wait.is_some() && registers.rax > 0;
+        if is_interruption(result) && step.has_lost_socket() {
+            return self.return_interruption(tid, registers);
+        }
         if is_interruption(result) || is_spurious_wakeup {
             return match self.has_expired(tid) {
                 true => self.return_timeout(tid, &step),
@@ -205,6 +241,14 @@ impl Continuations {
         self.return_final_result(tid, registers)
     }
 
+    /// Returns what Linux does after `SIGSTOP`: the count so far, or else `EINTR`.
+    fn return_interruption(&mut self, tid: i32, mut registers: Registers) -> io::Result<()> {
+        if registers.rax < 0 {
+            registers.rax = -i64::from(libc::EINTR);
+        }
+        self.return_final_result(tid, registers)
+    }
+
     /// Clears the call's number, so that the stop of a pending signal finds no remainder. A failed
     /// step can raise `SIGPIPE` or `SIGXFSZ` itself, and would otherwise repeat without end.
     fn return_final_result(&mut self, tid: i32, mut registers: Registers) -> io::Result<()> {
@@ -224,6 +268,15 @@ impl Continuations {
 }
 
 impl Step {
+    /// Returns whether another thread has closed or replaced the socket since the step's start.
+    fn has_lost_socket(&self) -> bool {
+        self.remainder.wait.is_some_and(|wait| {
+            let file = Process::open(self.host_pid).and_then(|it| it.duplicate_descriptor(wait.fd));
+            let status = file.ok().and_then(|file| rustix::fs::fstat(file).ok());
+            status.is_none_or(|it| (it.st_dev, it.st_ino) != wait.socket_identity)
+        })
+    }
+
     fn get_entry_address(&self) -> u64 {
         self.registers.rsp.wrapping_sub(size_of::<PollEntry>() as u64)
     }
@@ -233,6 +286,10 @@ impl Step {
             |it: PollEntry| ThreadMemory(tid).write(self.get_entry_address(), it.as_bytes());
         self.stack_content.map_or(Ok(()), write_content)
     }
+}
+
+fn read_host_pid(tid: i32) -> Option<i32> {
+    Fields::read(format!("/proc/{tid}/status")).ok()?.parse("Tgid").ok()
 }
 
 /// Returns whether the process of `tid` would discard `signal`, were it not traced.

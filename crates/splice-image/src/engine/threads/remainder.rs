@@ -43,6 +43,8 @@ pub struct Remainder {
 #[derive(Clone, Copy)]
 pub struct SocketWait {
     pub fd: i32,
+    /// The device and the inode of the socket that `fd` refers to.
+    pub socket_identity: (u64, u64),
     pub events: i16,
     pub timeout: Option<Duration>,
     /// Whether the kernel applies `timeout` to the whole call, and not to each part.
@@ -80,6 +82,13 @@ pub fn may_have_remainder(registers: &Registers) -> bool {
     (registers.rax > 0 || registers.rax == ERESTARTNOHAND) && is_transfer_call(registers.orig_rax)
 }
 
+/// Returns whether the call in `registers` has made progress on a descriptor.
+pub fn is_partial_transfer(registers: &Registers) -> bool {
+    registers.rax > 0
+        && registers.orig_rax != libc::SYS_getrandom
+        && is_transfer_call(registers.orig_rax)
+}
+
 /// Returns `None` if the call in `registers` is complete, or if the kernel restarts it exactly.
 pub fn find_remainder(process: &Process, tid: i32, registers: &Registers) -> Option<Remainder> {
     let call = Sysno::new(registers.orig_rax as usize).filter(|_| may_have_remainder(registers))?;
@@ -112,6 +121,7 @@ struct Descriptor {
     file: File,
     kind: FileType,
     device: u64,
+    identity: (u64, u64),
 }
 
 impl Transfer<'_> {
@@ -248,7 +258,8 @@ impl Transfer<'_> {
         let fd = self.arguments[argument_index] as i32;
         let file = File::from(self.process.duplicate_descriptor(fd).ok()?);
         let metadata = file.metadata().ok()?;
-        Some(Descriptor { fd, file, kind: metadata.file_type(), device: metadata.rdev() })
+        let identity = (metadata.dev(), metadata.ino());
+        Some(Descriptor { fd, file, kind: metadata.file_type(), device: metadata.rdev(), identity })
     }
 
     fn open_blocking(&self, argument_index: usize) -> Option<Descriptor> {
@@ -295,7 +306,14 @@ impl Descriptor {
         let timeout_errno =
             if call == connect && !is_unix { libc::EINPROGRESS } else { libc::EAGAIN };
         let is_total_timeout = !has_parts;
-        Some(SocketWait { fd: self.fd, events, timeout, is_total_timeout, timeout_errno })
+        Some(SocketWait {
+            fd: self.fd,
+            socket_identity: self.identity,
+            events,
+            timeout,
+            is_total_timeout,
+            timeout_errno,
+        })
     }
 }
 
