@@ -8,7 +8,7 @@ use splice_client::ControlClient;
 use splice_identity::Credentials;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::directory::{DataDirectory, LAUNCH_FILE_NAME, load_json};
+use crate::directory::{DataDirectory, load_launch_file};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A change is published this often, to cover the instances whose launch was in progress.
@@ -45,7 +45,7 @@ fn write_endpoints(directory: &DataDirectory, endpoints: &ControlEndpoints) -> i
     let write_file = |instance_id| {
         let path = directory.instance_path(instance_id);
         let target = path.join(ENDPOINTS_FILE_PATH);
-        let launched: Option<ControlEndpoints> = load_json(&path.join(LAUNCH_FILE_NAME));
+        let launched: Option<ControlEndpoints> = load_launch_file(&path);
         if launched.is_none_or(|it| it == *endpoints) && target.symlink_metadata().is_err() {
             return Ok(());
         }

@@ -2,13 +2,14 @@
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
-    io,
+    io::{self, Read},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
+use rustix::fs::{Mode, OFlags};
 use splice_proto::id::InstanceId;
 
 use crate::{process::ProcessRecord, syscalls::MARKER_DESCRIPTOR};
@@ -19,6 +20,9 @@ pub(crate) const LAUNCH_FILE_NAME: &str = "launch.json";
 pub(crate) const RECORD_FILE_NAME: &str = "process.v1.json";
 /// In an instance's directory: an empty file that its processes inherit as open descriptors.
 pub(crate) const MARKER_FILE_NAME: &str = "splice-instance";
+
+/// An instance can write its launch file. The agent's own has a few KiB, mostly certificates.
+const MAX_LAUNCH_FILE_BYTES: u64 = 4 << 20;
 
 const LOCK_ATTEMPT_COUNT: u32 = 40;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -121,9 +125,26 @@ impl DataDirectory {
     }
 }
 
-/// Returns `None` if the file is missing or incomplete.
+/// Returns `None` if the file is missing or incomplete. No instance may be able to write it.
 pub(crate) fn load_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
     serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+/// Returns `None` if the launch file in `instance_directory` is missing or incomplete, or is not a
+/// regular file of at most [`MAX_LAUNCH_FILE_BYTES`].
+pub(crate) fn load_launch_file<T: serde::de::DeserializeOwned>(
+    instance_directory: &Path,
+) -> Option<T> {
+    // Opening a FIFO would block.
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let path = instance_directory.join(LAUNCH_FILE_NAME);
+    let file = File::from(rustix::fs::open(&path, flags, Mode::empty()).ok()?);
+    let metadata =
+        file.metadata().ok().filter(|it| it.is_file() && it.len() <= MAX_LAUNCH_FILE_BYTES)?;
+    let mut bytes = Vec::new();
+    // The file may grow after the check.
+    file.take(metadata.len()).read_to_end(&mut bytes).ok()?;
+    serde_json::from_slice(&bytes).ok()
 }
 
 pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -138,4 +159,29 @@ pub fn read_marker(pid: i32) -> Option<(InstanceId, PathBuf)> {
         let directory = target.parent().filter(|_| file_name == MARKER_FILE_NAME)?;
         Some((directory.file_name()?.to_str()?.parse().ok()?, directory.to_owned()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn launch_file_above_the_size_limit_is_not_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        for (byte_count, expected) in
+            [(MAX_LAUNCH_FILE_BYTES, Some(7)), (MAX_LAUNCH_FILE_BYTES + 1, None)]
+        {
+            let content = format!("7{}", " ".repeat(byte_count as usize - 1));
+            fs::write(directory.path().join(LAUNCH_FILE_NAME), content).unwrap();
+            assert_eq!(load_launch_file::<u32>(directory.path()), expected);
+        }
+    }
+
+    #[test]
+    fn launch_file_that_is_a_fifo_does_not_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(LAUNCH_FILE_NAME);
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, Mode::RWXU).unwrap();
+        assert_eq!(load_launch_file::<u32>(directory.path()), None);
+    }
 }

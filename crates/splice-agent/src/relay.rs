@@ -6,7 +6,7 @@ use splice_api::{LaunchFile, RelayAccess, RelayToken};
 use splice_client::{ControlClient, bind_relay_socket, serve_relay};
 use tokio::time::sleep;
 
-use crate::directory::{DataDirectory, LAUNCH_FILE_NAME, load_json};
+use crate::directory::{DataDirectory, load_launch_file};
 
 /// How often the agent checks that its socket is still in the data directory.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -42,8 +42,7 @@ async fn serve_until_removed(client: &ControlClient, directory: &DataDirectory) 
     };
     // The file outlasts a restart of the agent.
     let find_token = move |instance_id| {
-        let path = directory.instance_path(instance_id).join(LAUNCH_FILE_NAME);
-        Some(load_json::<LaunchFile>(&path)?.relay?.token)
+        Some(load_launch_file::<LaunchFile>(&directory.instance_path(instance_id))?.relay?.token)
     };
     tokio::select! {
         result = serve_relay(listener, client.clone(), find_token) => result.map(drop),

@@ -19,7 +19,7 @@ use splice_proto::id::InstanceId;
 use super::policy::Answer;
 use crate::{
     descendants::{ExitedInstance, is_descendant},
-    directory::{LAUNCH_FILE_NAME, load_json},
+    directory::load_launch_file,
     final_saves::read_save_timeout,
     process::{Process, iter_pids},
 };
@@ -49,7 +49,7 @@ pub(super) struct TrackedInstance {
 
 impl TrackedInstance {
     pub fn new(instance_id: InstanceId, directory: PathBuf) -> Self {
-        let launch = load_json(&directory.join(LAUNCH_FILE_NAME)).map(|it: LaunchFile| it.launch);
+        let launch = load_launch_file(&directory).map(|it: LaunchFile| it.launch);
         let is_terminating = directory.join(TERMINATION_FILE_PATH).exists();
         Self {
             query: launch.as_ref().map(|launch| ShutdownQuery {
