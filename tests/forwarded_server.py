@@ -105,13 +105,13 @@ def find_server_pid(cluster: Cluster, name: str) -> int:
 
 
 @contextlib.contextmanager
-def run_unprivileged_cluster(*options: str) -> Iterator[Cluster]:
-    """Run `splice dev` with Landlock, as `nobody`, or as the current user unless that is root."""
+def run_unprivileged_cluster(*options: str, user_id: int = NOBODY_ID) -> Iterator[Cluster]:
+    """Run `splice dev` with Landlock, as `user_id`, or as the current user unless that is root."""
     with tempfile.TemporaryDirectory() as name:
         directory, prefix = Path(name), []
         if os.geteuid() == 0:
-            os.chown(directory, NOBODY_ID, NOBODY_ID)
-            prefix = ["setpriv", f"--reuid={NOBODY_ID}", f"--regid={NOBODY_ID}", "--clear-groups"]
+            os.chown(directory, user_id, user_id)
+            prefix = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
             prefix += ["env", "PATH=/usr/local/bin:/usr/bin:/bin:/usr/sbin"]
         options = ("--set=agent.isolate_instances=true", *options)
         with run_dev_cluster(directory / "cluster", *options, prefix=prefix) as cluster:

@@ -1,6 +1,5 @@
 """Unmodified servers behind `splice sidecar --forward`."""
 
-import contextlib
 import itertools
 import os
 import shlex
@@ -86,9 +85,6 @@ require("http").createServer((request, response) => {
   response.writeHead(200, { "content-type": "text/event-stream; charset=utf-8" });
   response.write("data: first\\n\\n");
 }).listen(process.env.PORT);
-"""
-ECHO_SERVER = """
-require("net").createServer((it) => it.on("error", () => {}).pipe(it)).listen(process.env.PORT);
 """
 
 
@@ -312,26 +308,6 @@ def test_server_learns_that_a_client_left_an_event_stream_without_chunks(cluster
         wait_until(count_closes, "the close")
         assert reader.read(3) == b"\n:\n"
         assert count_closes() == 1
-
-
-# Linux refuses to pass a descriptor while the sender's user has more in flight than the sender's
-# RLIMIT_NOFILE. A gateway upgrade in another test can exceed this server's limit of 200.
-@pytest.mark.exclusive
-def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:
-    command = wrap_in_sidecar(["node", "--eval", ECHO_SERVER], "--forward=127.0.0.1:0")
-    ports = cluster.create_service("crowded", "tcp", command=["prlimit", "--nofile=200", *command])
-    address = cluster.gateways[0].public_ip, ports["tcp"]
-    with contextlib.ExitStack() as stack:
-        clients: list[socket.socket] = []
-        with contextlib.suppress(ConnectionError):
-            while len(clients) < 200:
-                clients.append(stack.enter_context(socket.create_connection(address, TIMEOUT_S)))
-                clients[-1].sendall(b"a")
-                assert clients[-1].recv(1) == b"a"
-        assert 100 < len(clients) < 150
-        cluster.run_command("readdress", "crowded")
-        clients[0].sendall(b"b")
-        assert clients[0].recv(1) == b"b"
 
 
 def test_paced_drain_closes_a_forwarded_websocket_with_status_1012(cluster: Cluster) -> None:

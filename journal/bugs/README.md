@@ -475,3 +475,5 @@
 - [A follower that applied a proposal late set its clock back, which revived expired tokens](late-proposal-sets-clock-back.md)
 - [An agent without a free descriptor cut its instances off from control](agent-without-descriptors-mutes-instances.md)
 - [Behind ECMP, an uncordon left outbound connections off, and a predecessor reset moved QUIC clients](shared-address-evacuation-leftovers.md)
+- [Another process's descriptors in flight killed a forwarded server](descriptors-in-flight.md)
+- [The agent read an instance's launch file without a limit](unbounded-launch-file.md)

@@ -22,6 +22,15 @@ A skeleton has no exit stop. The target detects a killed skeleton by its leaving
 
 **Wrong guess.** The first test expected `ConnectionResetError` from Python's `SSLSocket`, which reports a reset as `SSLEOFError`. It now reads the socket itself.
 
-**Open.** Without namespaces, nothing tells which connections a crashed worker had.
+**Without namespaces, a worker's crash cannot be told from its close.** In one run the worker is killed with its socket open. In another it closes a complete
+answer, and is killed then. The bytes, the FIN and the exit status are equal, and only a tracer sees the order. In 50 runs of each on loopback:
+
+| the client connects | killed with the socket open | killed after its close |
+|---|---|---|
+| To the server | FIN | FIN |
+| Through nginx 1.22.1 (`stream`, TLS) or HAProxy 2.6.12 (`mode tcp`, TLS) | `close_notify` | `close_notify` |
+
+Tracing such a server would take away what `SPLICE_NAMESPACES=off` is for: debuggers and setuid programs. The process connector reports exits without tracing,
+but not their sockets, and not inside a container. Omitting `close_notify` for all such servers would make each complete stream look truncated.
 
 **Test.** `tests/test_forward_exits.py`.

@@ -4,6 +4,7 @@
 //! while it is idle. [`socket`] holds the socket options of links and client legs.
 //! The `quic` feature adds the UDP sockets of quinn-proto's drivers.
 
+pub mod descriptors;
 mod failure;
 pub mod huge_pages;
 mod key_cache;

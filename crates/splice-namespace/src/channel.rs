@@ -8,18 +8,17 @@ use std::{
         unix::{net::UnixStream, process::CommandExt},
     },
     process::{Child, Command},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
-    net::{
-        RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-        SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
-    },
+    net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, recvmsg},
 };
 use serde::{Serialize, de::DeserializeOwned};
+use splice_io::descriptors::{DEFAULT_RETRY_TIMEOUT, send_descriptors};
 
 pub(crate) const MAX_DESCRIPTOR_COUNT: usize = 32;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT));
@@ -49,15 +48,23 @@ impl Channel {
     }
 
     pub fn send(&self, message: &impl Serialize, descriptors: &[BorrowedFd<'_>]) -> Result<()> {
+        self.send_with_timeout(message, descriptors, DEFAULT_RETRY_TIMEOUT)
+    }
+
+    /// Sends nothing if the kernel refuses `descriptors` for `retry_timeout`.
+    pub fn send_with_timeout(
+        &self,
+        message: &impl Serialize,
+        descriptors: &[BorrowedFd<'_>],
+        retry_timeout: Duration,
+    ) -> Result<()> {
+        ensure!(descriptors.len() <= MAX_DESCRIPTOR_COUNT, "too many descriptors");
         let payload = postcard::to_vec(message)?;
         let mut bytes = u32::try_from(payload.len())?.to_le_bytes().to_vec();
         bytes.extend(payload);
-        let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        ensure!(control.push(SendAncillaryMessage::ScmRights(descriptors)), "too many descriptors");
-        let sent_bytes = retry_on_intr(|| {
-            sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL)
-        })?;
+        let slices = &[IoSlice::new(&bytes)];
+        let sent_bytes =
+            send_descriptors(&self.0, slices, descriptors, SendFlags::empty(), retry_timeout)?;
         Ok((&self.0).write_all(&bytes[sent_bytes..])?)
     }
 
@@ -89,7 +96,9 @@ impl Channel {
         match result {
             Ok((value, descriptors)) => {
                 let descriptors: Vec<_> = descriptors.iter().map(AsFd::as_fd).collect();
-                self.send(&Ok::<_, String>(value), &descriptors)
+                self.send(&Ok::<_, String>(value), &descriptors).or_else(|error| {
+                    self.send_reply::<()>(Err(error.context("cannot pass descriptors")))
+                })
             }
             Err(error) => self.send(&Err::<T, _>(format!("{error:#}")), &[]),
         }
@@ -99,6 +108,11 @@ impl Channel {
         let (reply, descriptors): (Result<T, String>, _) = self.receive()?;
         Ok((reply.map_err(anyhow::Error::msg)?, descriptors))
     }
+}
+
+/// Returns whether `error` means that the user has too many descriptors in flight.
+pub(crate) fn is_in_flight_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(io::Error::raw_os_error) == Some(libc::ETOOMANYREFS)
 }
 
 pub(crate) fn expect_descriptors<const N: usize>(list: Vec<OwnedFd>) -> Result<[OwnedFd; N]> {

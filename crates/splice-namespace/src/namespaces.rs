@@ -125,7 +125,8 @@ impl Namespaces {
             let _ = client.restart_if_exited();
             return Ok(None);
         }
-        let (status, _) = client.send_request(&Request::Reap, Some(process.pidfd.as_fd()))?;
+        let (status, _) =
+            client.send_request(&Request::Reap { pid: process.pid.as_raw_pid() }, None)?;
         Ok(Some(ExitStatus::from_raw(status)))
     }
 

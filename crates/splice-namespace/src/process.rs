@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::SigSet;
 use rustix::{
-    process::{WaitId, WaitIdOptions, geteuid, setpgid, waitid},
+    process::{Pid, WaitId, WaitIdOptions, geteuid, setpgid, waitid},
     thread::{
         CapabilitySet, CapabilitySets, UnshareFlags, configure_capability_in_ambient_set,
         move_into_link_name_space, remove_capability_from_bounding_set, set_capabilities,
@@ -88,11 +88,12 @@ pub(crate) fn spawn_process(
 }
 
 /// Returns the status of a child that has exited, in the encoding of `wait`.
-pub(crate) fn reap_process(pidfd: BorrowedFd<'_>) -> Result<i32> {
+pub(crate) fn reap_process(pid: i32) -> Result<i32> {
+    let pid = Pid::from_raw(pid).context("the request has pid 0")?;
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
     let deadline = Instant::now() + TRACER_TIMEOUT;
     let status = loop {
-        match waitid(WaitId::PidFd(pidfd), options)? {
+        match waitid(WaitId::Pid(pid), options)? {
             Some(status) => break status,
             // A tracer that is busy with a move has stopped the process, so only SIGKILL can have ended it.
             None if Instant::now() > deadline => return Ok(libc::SIGKILL),

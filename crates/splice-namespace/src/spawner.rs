@@ -7,9 +7,10 @@ use std::{
     fs::File,
     net::Shutdown,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::{AsFd, AsRawFd, OwnedFd, RawFd},
         unix::net::UnixStream,
     },
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -20,7 +21,7 @@ use socket2::Socket;
 
 use crate::{
     ExecHook, SpawnOptions,
-    channel::{Channel, expect_descriptors},
+    channel::{Channel, expect_descriptors, is_in_flight_error},
     network, process, syscalls,
 };
 
@@ -35,8 +36,17 @@ pub(crate) enum Request {
     CreateSockets { kind: SocketKind, count: usize },
     /// It may have the descriptor of the [`ExecHook`].
     Spawn(SpawnOptions),
-    /// It has the pidfd of a process that has exited.
-    Reap,
+    /// `pid` is a process that has exited, as the caller sees it.
+    Reap { pid: i32 },
+    /// Closes the [`Reply::retained_descriptors`] of the previous reply.
+    CloseRetained,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub value: i32,
+    /// The spawner's descriptors that the kernel refused to pass. The caller duplicates them.
+    pub retained_descriptors: Vec<RawFd>,
 }
 
 pub(crate) fn run_helper(exec_hook: ExecHook) -> Result<()> {
@@ -53,6 +63,10 @@ pub(crate) fn run_helper(exec_hook: ExecHook) -> Result<()> {
     };
     let result =
         channel.send_reply(reply).and_then(|()| serve_requests(&channel, &mount, exec_hook));
+    if !channel.is_closed() {
+        // The caller replaces this process, so init and the program must continue.
+        return result;
+    }
     // The caller has exited, but a wrapper script may have inherited init's socket too.
     UnixStream::from(init_socket).shutdown(Shutdown::Both)?;
     // Init's exit waits until every process of its namespace is reaped.
@@ -80,19 +94,44 @@ fn create_namespaces(init_namespaces: [OwnedFd; 2]) -> Result<(bool, Vec<OwnedFd
 }
 
 fn serve_requests(channel: &Channel, mount_namespace: &OwnedFd, exec_hook: ExecHook) -> Result<()> {
+    let mut retained_descriptors = Vec::new();
     loop {
         let (request, descriptors) = channel.receive()?;
-        let descriptor = descriptors.first().map(AsFd::as_fd);
-        channel.send_reply(match request {
+        retained_descriptors.clear();
+        let result = match request {
             Request::CreateSockets { kind, count } => Ok(create_sockets(kind, count)),
             Request::Spawn(options) => {
-                let hook = descriptor.map(|descriptor| (exec_hook, descriptor));
+                let hook = descriptors.first().map(|descriptor| (exec_hook, descriptor.as_fd()));
                 process::spawn_process(&options, mount_namespace.as_fd(), hook)
             }
-            Request::Reap => (descriptor.context("the request has no pidfd"))
-                .and_then(process::reap_process)
-                .map(|status| (status, Vec::new())),
-        })?;
+            Request::Reap { pid } => process::reap_process(pid).map(|status| (status, Vec::new())),
+            Request::CloseRetained => Ok((0, Vec::new())),
+        };
+        match result {
+            Ok((value, descriptors)) => {
+                retained_descriptors = send_or_retain(channel, value, descriptors)?;
+            }
+            Err(error) => channel.send_reply::<Reply>(Err(error))?,
+        }
+    }
+}
+
+/// Returns the descriptors that must stay open. It never retries, because the caller's event loop
+/// waits for the reply.
+fn send_or_retain(
+    channel: &Channel,
+    value: i32,
+    descriptors: Vec<OwnedFd>,
+) -> Result<Vec<OwnedFd>> {
+    let borrowed = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
+    let reply = Ok::<_, String>(Reply { value, retained_descriptors: Vec::new() });
+    match channel.send_with_timeout(&reply, &borrowed, Duration::ZERO) {
+        Err(error) if is_in_flight_error(&error) => {
+            let retained_descriptors = descriptors.iter().map(AsRawFd::as_raw_fd).collect();
+            channel.send_reply(Ok((Reply { value, retained_descriptors }, Vec::new())))?;
+            Ok(descriptors)
+        }
+        result => result.map(|()| Vec::new()),
     }
 }
 

@@ -1,17 +1,19 @@
 //! The caller's end of the spawner, which it replaces if that process is killed.
 
 use std::{
+    io,
     net::Shutdown,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd},
     process::Child,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::{
-    channel::Channel,
-    spawner::{self, Request},
+    channel::{Channel, is_in_flight_error},
+    spawner::{self, Reply, Request},
 };
 
 /// If no new spawner starts for this long, the program is killed, because it gets no new sockets.
@@ -38,13 +40,34 @@ impl SpawnerClient {
         request: &Request,
         descriptor: Option<BorrowedFd<'_>>,
     ) -> Result<(i32, Vec<OwnedFd>)> {
-        let exchange_messages = |channel: &Channel| {
-            channel.send(request, descriptor.as_slice()).and_then(|()| channel.receive_reply())
-        };
-        match exchange_messages(&self.channel) {
-            Err(_) if self.restart_if_exited()? => exchange_messages(&self.channel),
+        match self.exchange_messages(request, descriptor) {
+            Err(_) if self.restart_if_exited()? => self.exchange_messages(request, descriptor),
             result => result,
         }
+    }
+
+    fn exchange_messages(
+        &self,
+        request: &Request,
+        descriptor: Option<BorrowedFd<'_>>,
+    ) -> Result<(i32, Vec<OwnedFd>)> {
+        self.channel.send(request, descriptor.as_slice())?;
+        let (Reply { value, retained_descriptors }, descriptors) = self.channel.receive_reply()?;
+        if retained_descriptors.is_empty() {
+            return Ok((value, descriptors));
+        }
+        let duplicates = self.duplicate_descriptors(&retained_descriptors);
+        // The spawner's descriptor of a socket would delay the effect of the caller's `close`.
+        self.exchange_messages(&Request::CloseRetained, None)?;
+        Ok((value, duplicates?))
+    }
+
+    fn duplicate_descriptors(&self, descriptors: &[RawFd]) -> io::Result<Vec<OwnedFd>> {
+        let pidfd = pidfd_open(Pid::from_child(&self.process), PidfdFlags::empty())?;
+        descriptors
+            .iter()
+            .map(|&fd| Ok(pidfd_getfd(&pidfd, fd, PidfdGetfdFlags::empty())?))
+            .collect()
     }
 
     /// Returns whether it has started a new spawner.
@@ -78,7 +101,9 @@ impl SpawnerClient {
         if self.first_failure_time.is_none() {
             tracing::error!("cannot restart the namespaces' helper process: {error:#}");
         }
-        if self.first_failure_time.get_or_insert_with(Instant::now).elapsed() > RESTART_TIMEOUT {
+        let failure_duration = self.first_failure_time.get_or_insert_with(Instant::now).elapsed();
+        // That error ends once another process has received its descriptors.
+        if failure_duration > RESTART_TIMEOUT && !is_in_flight_error(error) {
             tracing::error!("killing the program: it had no helper for {RESTART_TIMEOUT:?}");
             self.shut_down();
         }

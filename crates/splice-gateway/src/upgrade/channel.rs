@@ -21,15 +21,14 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use parking_lot::Mutex;
 use rustix::{
-    io::retry_on_intr,
-    net::{
-        RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-        SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
-    },
+    net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, recvmsg},
     process::Pid,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use socket2::{Domain, SockAddr, Socket, Type};
+use splice_io::descriptors::{
+    MAX_MESSAGE_DESCRIPTOR_COUNT as MAX_PACKET_DESCRIPTOR_COUNT, send_descriptors,
+};
 use splice_node::register_descriptor;
 use tokio::io::Interest;
 
@@ -38,8 +37,6 @@ use crate::descriptors::{DescriptorIndex, ExportedDescriptors, ImportedDescripto
 
 const SOCKET_NAME: &str = "upgrade.sock";
 const MAX_PACKET_BYTES: usize = 32 << 10;
-/// The kernel's `SCM_MAX_FD`.
-const MAX_PACKET_DESCRIPTOR_COUNT: usize = 253;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_PACKET_DESCRIPTOR_COUNT));
 const SEND_BUFFER_BYTES: usize = 4 << 20;
 const LISTEN_BACKLOG: i32 = 8;
@@ -115,7 +112,7 @@ impl Channel {
         Pid::from_raw(getsockopt(&self.socket, PeerCredentials).ok()?.pid())
     }
 
-    /// Sends one message, and blocks while the socket is full.
+    /// Sends one message, and blocks while the socket is full or too many descriptors are in flight.
     pub(crate) fn send(
         &self,
         value: &impl Serialize,
@@ -190,20 +187,20 @@ impl Channel {
         let bytes = postcard::to_vec(&(FORMAT_VERSION, value))?;
         let mut chunks = bytes.chunks(MAX_PACKET_BYTES);
         let mut descriptor_chunks = descriptors.0.chunks(MAX_PACKET_DESCRIPTOR_COUNT);
+        let retry_timeout = self.socket.write_timeout()?.unwrap_or(Duration::MAX);
         let _guard = self.send_lock.lock();
         for remaining_count in (0..chunks.len().max(descriptor_chunks.len())).rev() {
             let header = [u8::from(remaining_count == 0)];
             let slices = [&header, chunks.next().unwrap_or_default()].map(IoSlice::new);
-            let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
-            let mut control = SendAncillaryBuffer::new(&mut space);
-            if remaining_count < descriptor_chunks.len()
-                && let Some(chunk) = descriptor_chunks.next()
-            {
-                assert!(control.push(SendAncillaryMessage::ScmRights(chunk)));
-            }
-            retry_on_intr(|| {
-                sendmsg(&self.socket, &slices, &mut control, flags | SendFlags::NOSIGNAL)
-            })?;
+            let has_descriptors = remaining_count < descriptor_chunks.len();
+            let chunk = has_descriptors.then(|| descriptor_chunks.next()).flatten();
+            send_descriptors(
+                &self.socket,
+                &slices,
+                chunk.unwrap_or_default(),
+                flags,
+                retry_timeout,
+            )?;
         }
         Ok(())
     }

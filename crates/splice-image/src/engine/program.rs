@@ -11,7 +11,8 @@ use nix::sys::ptrace;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SocketFlags, SocketType};
+use rustix::net::{SocketFlags, SocketType};
+use splice_io::descriptors::{DEFAULT_RETRY_TIMEOUT, send_descriptors};
 
 use super::files::{HashCache, RootDirectory, WriteLog};
 use super::host::{CPU_FEATURES, list_excluded_features};
@@ -60,11 +61,9 @@ pub fn run_exec_hook(channel: BorrowedFd<'_>) -> io::Result<()> {
     let (stdin, stdout, stderr) =
         (rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr());
     let fds = [stdin, stdout, stderr];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&fds));
     let is_root_user = [rustix::process::geteuid().is_root().into()];
-    net::sendmsg(channel, &[IoSlice::new(&is_root_user)], &mut control, SendFlags::NOSIGNAL)?;
+    let slices = &[IoSlice::new(&is_root_user)];
+    send_descriptors(channel, slices, &fds, SendFlags::empty(), DEFAULT_RETRY_TIMEOUT)?;
     match rustix::io::retry_on_intr(|| rustix::io::read(channel, &mut [0]))? {
         0 => Err(io::ErrorKind::BrokenPipe.into()),
         _ => Ok(()),

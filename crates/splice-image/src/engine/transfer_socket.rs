@@ -1,11 +1,11 @@
 //! Passes descriptors from the engine into a process of the skeleton.
 
 use std::io::IoSlice;
-use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd, RawFd};
 
 use anyhow::{Result, ensure};
-use rustix::net::{self, SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use rustix::net::SendFlags;
+use splice_io::descriptors::{DEFAULT_RETRY_TIMEOUT, send_descriptors};
 use syscalls::Sysno;
 
 use super::batch::{Batch, Tracee, words};
@@ -59,19 +59,9 @@ impl TransferSocket {
         objects: Vec<OwnedFd>,
     ) -> Result<Vec<RawFd>> {
         let fds: Vec<_> = objects.iter().map(AsFd::as_fd).collect();
-        let mut space =
-            [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS_PER_MESSAGE))];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        ensure!(
-            control.push(SendAncillaryMessage::ScmRights(&fds)),
-            "too many descriptors for one message"
-        );
-        net::sendmsg(
-            &self.sender,
-            &[IoSlice::new(&[0])],
-            &mut control,
-            SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-        )?;
+        ensure!(fds.len() <= MAX_DESCRIPTORS_PER_MESSAGE, "too many descriptors for one message");
+        let slices = &[IoSlice::new(&[0])];
+        send_descriptors(&self.sender, slices, &fds, SendFlags::DONTWAIT, DEFAULT_RETRY_TIMEOUT)?;
 
         let mut batch = Batch::new(tracee.process.host_pid);
         let output = batch.reserve::<[RawFd; HEADER_LENGTH + MAX_DESCRIPTORS_PER_MESSAGE]>();
