@@ -41,5 +41,6 @@ All runs used a debug build, at a load average of 100 to 220 on 32 cores.
 |---|---|
 | The earlier checker saw one QUIC datagram of 76,170 arrive after two later ones. | The product. A packet that waits while an upgrade transfers its connection can be overtaken. It arrived once. The manual now says so. |
 | The earlier checker reported four needless resets. | The checker. It dated a gateway's crash from the start of the upgrade, and these clients connected between that and the kill. |
+| A UDP flow lacked some datagrams after a crash in an evacuation, and continued. | The checker, which expected a new flow after each gap. The flow had moved, and the source that forwards its datagrams was down. In six such crashes, flows continued after a gap in two, both of a source, and lost no reply. Only that case is now accepted. |
 | UDP replies were missing after a zone was cut off for 16 s. | The test. The service had answered, and a burst of about 320 replies exceeded the client's receive buffer. It now has 8 MiB. |
 | One QUIC client stayed more than 30 s behind. | The test. `ss` showed 84 KB unread in a client's socket, because asyncio reads one datagram in each iteration. It now reads all. |

@@ -60,6 +60,8 @@ class Outage(NamedTuple):
     end_time: float
     # The kinds of session that the crashed process had, or None for all.
     kinds: tuple[str, ...] | None = None
+    # It was the source of an evacuation, so it only forwarded the flows that had moved.
+    is_evacuation_source: bool = False
 
 
 @dataclass

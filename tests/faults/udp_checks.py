@@ -13,11 +13,15 @@ from faults.checks import (
     compute_checksums,
     group_events,
 )
-from faults.history import History, Session
+from faults.history import History, Outage, Session
 
 
 def check_flows(history: History) -> None:
-    """P1, P2: a flow answers consecutive datagrams. Only a takeover or a crash begins another."""
+    """P1, P2: a flow answers consecutive datagrams. Only a takeover or a crash begins another.
+
+    P11: a flow that has moved continues after a crash of the evacuation's source, without the
+    datagrams that the source had to forward. It loses no reply, and nothing else.
+    """
     for session in history.sessions:
         assert session.end == "completed", f"{session.name} is {session.end}"
         indexes = {request.data: index for index, request in enumerate(session.sent)}
@@ -26,9 +30,11 @@ def check_flows(history: History) -> None:
             fields = reply.data.split(b" ", 5)
             next_index = indexes.get(fields[5], -1)
             assert next_index > index, f"{session.name} received {reply.data!r} after {index=}"
-            if (int(fields[0]), next_index) != (sequence + 1, index + 1):
+            outages = list_outages(history, session, reply_time, reply.time)
+            is_gap_allowed = any(outage.is_evacuation_source for outage in outages)
+            if int(fields[0]) != sequence + 1 or (next_index != index + 1 and not is_gap_allowed):
                 is_takeover = history.has_takeover() and fields[4] != pid
-                assert is_takeover or has_crashed(history, session, reply_time, reply.time), (
+                assert is_takeover or outages, (
                     f"{session.name} lost its flow or a datagram before {reply.data!r}"
                 )
                 sequence, crc32 = 0, 0
@@ -55,14 +61,17 @@ def check_datagram_delivery(history: History) -> None:
             assert not is_fenced or send_time < activation.time, f"{event} is fenced"
 
 
-def has_crashed(history: History, session: Session, start_time: float, end_time: float) -> bool:
-    """Return whether the gateway of `session` was down at any time in the interval."""
-    return any(
-        outage.gateway == session.gateway
+def list_outages(
+    history: History, session: Session, start_time: float, end_time: float
+) -> list[Outage]:
+    """Return the outages of the gateway of `session` that overlap the interval."""
+    return [
+        outage
+        for outage in history.gateway_outages
+        if outage.gateway == session.gateway
         and start_time < outage.end_time
         and outage.start_time < end_time
-        for outage in history.gateway_outages
-    )
+    ]
 
 
 UDP_CLIENT_CHECKS = (check_flows, check_takeover_cause, check_route_order)

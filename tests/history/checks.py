@@ -51,7 +51,11 @@ def build_history(record: Record, service: ServiceRecord) -> History:
     P4: "A gateway's crash costs only its own connections."
     P2: "A takeover resets the service's connections and loses its state."
     """
-    outages = [Outage(ip, it.start_time, it.end_time) for it in record.crashes for ip in it.ips]
+    outages = [
+        Outage(ip, it.start_time, it.end_time, is_evacuation_source=it.is_evacuation_source)
+        for it in record.crashes
+        for ip in it.ips
+    ]
     ips = {session.gateway for session in service.history.sessions}
     for _, fault in list_losses(record, service):
         outages += [Outage(ip, fault.start_time, fault.recovery_time) for ip in ips if fault]
@@ -160,7 +164,7 @@ def check_image_flow(history: History) -> None:
         fields = reply.data.split(b" ", 5)
         step, sequence_step = indexes.get(fields[5], -1) - index, int(fields[0]) - sequence
         is_exact = fields[3].decode() == history.service_name and 0 < step >= sequence_step
-        is_gap_allowed = udp_checks.has_crashed(history, session, reply_time, reply.time)
+        is_gap_allowed = udp_checks.list_outages(history, session, reply_time, reply.time)
         assert is_exact and (step == sequence_step == 1 or is_gap_allowed), (  # noqa: PT018
             f"{session.name} received {reply.data!r} at {reply.time:.1f} after {index=} {sequence=}"
         )

@@ -170,7 +170,8 @@ class Injection:
             ips = self.nemesis.list_ips(source)
             attempt = executor.submit(self._complete_evacuation, source, target)
             time.sleep(self.generator.uniform(0.1, 1))
-            self._restart_nodes([self.generator.choice([source, target])], ips)
+            victim = self.generator.choice([source, target])
+            self._restart_nodes([victim], ips, is_evacuation_source=victim is source)
             attempt.result()
 
     def kill_host(self) -> None:
@@ -233,7 +234,11 @@ class Injection:
         return True
 
     def _restart_nodes(
-        self, nodes: Sequence[Node], ips: Sequence[str] = (), has_instances: bool = False
+        self,
+        nodes: Sequence[Node],
+        ips: Sequence[str] = (),
+        has_instances: bool = False,
+        is_evacuation_source: bool = False,
     ) -> None:
         """`ips` are in transit, so a gateway in `nodes` may have their connections too."""
         with self.nemesis.lock_nodes(nodes):
@@ -250,7 +255,10 @@ class Injection:
             wait_until(node.is_ready, f"{node.name} to be ready", RECOVERY_TIMEOUT_S)
         for address in self.nemesis.list_addresses(ips):
             address.restart_count += 1
-        self.record.crashes += [Crash(it.name, ips, kill_time, time.monotonic()) for it in gateways]
+        self.record.crashes += [
+            Crash(it.name, ips, kill_time, time.monotonic(), is_evacuation_source)
+            for it in gateways
+        ]
 
     def _pause_processes(self, pids: Sequence[int]) -> None:
         with contextlib.ExitStack() as stack:

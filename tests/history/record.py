@@ -28,6 +28,7 @@ class Crash(NamedTuple):
     ips: list[str]
     start_time: float
     end_time: float
+    is_evacuation_source: bool = False
 
 
 class View(NamedTuple):
