@@ -145,17 +145,21 @@ def count_received_resets() -> int:
 
 def test_runbook_patches_every_gateway_and_host_without_a_reset(tmp_path: Path) -> None:
     """Follows docs/patching.md. A restart of its processes stands for a machine's reboot."""
+    patched_names: list[str] = []
 
     def patch_gateway(gateway: Node) -> None:
-        assert lab.run_command("gateway", "evacuate", gateway.name, "--dry-run")
+        plan = lab.run_json("gateway", "evacuate", gateway.name, "--dry-run")
+        assert patched_names[-1:] in ([], [plan["target"]])
         assert lab.run_json("gateway", "evacuate", gateway.name)["state"] == "succeeded"
         for node in lab.gateways:
             machines.assert_no_remains(node)
         gateway.kill()
         machines.kill_helper(gateway)
         machines.start_helper(gateway)
-        machines.start_gateway(gateway)
-        wait_until(lambda: machines.get_advertised_ips(gateway) == [], "the first heartbeat")
+        lab.restart_node(gateway)
+        # The next evacuation may precede its first heartbeat, and must still select it.
+        wait_until(gateway.is_ready, f"{gateway.name} to be ready")
+        patched_names.append(gateway.name)
 
     def patch_machines() -> None:
         with repeat_in_thread(lambda: lab.run_command("move", ledgers[0].name), 0.2):

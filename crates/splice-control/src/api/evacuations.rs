@@ -19,13 +19,23 @@ use crate::leader_request::LeaderRequest;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
 /// A gateway that has just passed an address on lists it until its next heartbeat, or until it is silent.
 const STALE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gateway that has just started is silent until it registers, and unknown until its first heartbeat.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) async fn start_evacuation(
     call: Call,
     request: GatewayEvacuationRequest,
 ) -> JsonResult<GatewayEvacuation> {
-    let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+    let deadline = Instant::now() + STARTUP_TIMEOUT;
+    let gateways = loop {
+        let gateways = list_gateways(&call).await?;
+        let source = find_gateway(&gateways, &call.parameter)?;
+        if !may_lack_heartbeat(&gateways, source, &request) || Instant::now() >= deadline {
+            break gateways;
+        }
+        sleep(POLL_INTERVAL).await;
+    };
     let source = find_gateway(&gateways, &call.parameter)?;
     get_peer_address(source)?;
     // The target of a running evacuation may be silent by now.
@@ -60,6 +70,35 @@ pub(super) async fn start_evacuation(
     Ok(Json::new(&send_call(&call, source, create_call(request.dry_run)).await?))
 }
 
+/// Returns whether the next heartbeat of a gateway that has just started may change the target, or
+/// avoid a refusal.
+fn may_lack_heartbeat(
+    gateways: &[Gateway],
+    source: &Gateway,
+    request: &GatewayEvacuationRequest,
+) -> bool {
+    // Its target is chosen.
+    if source.is_live && get_addressing(source).is_some_and(|it| it.is_evacuating) {
+        return false;
+    }
+    let has_target = select_target(gateways, source, request).is_ok();
+    let is_candidate = |gateway: &&Gateway| match &request.to {
+        Some(name) => gateway.name == *name,
+        None => gateway.group == source.group && !request.excluded_gateways.contains(&gateway.name),
+    };
+    let is_starting = |gateway: &Gateway| match (gateway.is_live, &gateway.load) {
+        // Most silent gateways are not starting, so they delay only a refusal.
+        (false, _) => !has_target,
+        (true, None) => true,
+        // A target must announce its shared networks.
+        (true, Some(_)) => get_addressing(gateway).is_some_and(|it| {
+            let is_pending = it.route_state == SharedRouteState::Pending;
+            is_pending && !it.shared_networks.is_empty() && it.route_error.is_none()
+        }),
+    };
+    source.load.is_none() || gateways.iter().filter(is_candidate).any(is_starting)
+}
+
 /// Returns what other gateways do to prevent the evacuation, unless a stale heartbeat explains it.
 async fn confirm_blockers(
     call: &Call,
@@ -68,7 +107,7 @@ async fn confirm_blockers(
 ) -> Result<Vec<String>, ApiError> {
     let deadline = Instant::now() + STALE_ADDRESS_TIMEOUT;
     loop {
-        let gateways: Vec<_> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+        let gateways = list_gateways(call).await?;
         let mut blockers = describe_other_owners(&gateways, pair, ips);
         blockers.extend(describe_unprepared_peers(&gateways, find_gateway(&gateways, pair[0])?));
         if blockers.is_empty() || Instant::now() >= deadline {
@@ -133,8 +172,11 @@ pub(super) async fn cancel_evacuation(call: Call, _: NoBody) -> JsonResult<Gatew
 
 /// Sends `message` to the gateway that `call` names.
 async fn relay_call(call: &Call, message: EvacuationCall) -> Result<GatewayEvacuation, ApiError> {
-    let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
-    send_call(call, find_gateway(&gateways, &call.parameter)?, message).await
+    send_call(call, find_gateway(&list_gateways(call).await?, &call.parameter)?, message).await
+}
+
+async fn list_gateways(call: &Call) -> Result<Vec<Gateway>, ApiError> {
+    call.call_leader(LeaderRequest::ListGateways).await?.decode()
 }
 
 async fn send_call(
@@ -210,4 +252,55 @@ fn select_target<'a>(
         let group = &source.group;
         refuse(format!("group {group} has no other live gateway with an [evacuation] table that accepts clients"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use splice_api::GatewayHeartbeat;
+    use splice_proto::id::Incarnation;
+
+    use super::*;
+
+    /// Returns a gateway whose name is its state.
+    fn create_gateway(name: &str) -> Gateway {
+        let peer_address = Some(([192, 0, 2, 1], 7404).into());
+        let addressing = (name == "unannounced").then(|| GatewayAddressing {
+            shared_networks: vec!["192.0.2.0/24".parse().unwrap()],
+            ..GatewayAddressing::default()
+        });
+        let load = GatewayHeartbeat { peer_address, addressing, ..GatewayHeartbeat::default() };
+        Gateway {
+            name: name.into(),
+            group: "default".into(),
+            failure_domain: None,
+            incarnation: Incarnation(1),
+            is_live: name != "silent",
+            is_draining: name == "draining",
+            map_lag: 0,
+            load: (name != "registered").then_some(load),
+        }
+    }
+
+    #[test]
+    fn evacuation_waits_only_for_a_gateway_that_may_be_starting() {
+        for (names, to, is_wait_expected) in [
+            (["ready", "registered"], None, true),
+            (["ready", "unannounced"], None, true),
+            (["draining", "silent"], None, true),
+            (["ready", "silent"], Some("silent"), true),
+            (["ready", "registered"], Some("registered"), true),
+            (["ready", "silent"], None, false),
+            (["ready", "registered"], Some("ready"), false),
+            (["draining", "silent"], Some("draining"), false),
+        ] {
+            let gateways = ["source", names[0], names[1]].map(create_gateway);
+            let request = GatewayEvacuationRequest {
+                to: to.map(str::to_owned),
+                excluded_gateways: Vec::new(),
+                dry_run: false,
+            };
+            let should_wait = may_lack_heartbeat(&gateways, &gateways[0], &request);
+            assert_eq!(should_wait, is_wait_expected, "{names:?}, {to:?}");
+        }
+    }
 }
