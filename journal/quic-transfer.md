@@ -63,5 +63,4 @@ A release build on an idle machine is still to be measured, and the workload's g
 - A packet that waits for its batch can be overtaken by later ones, which reach the importer directly. The history checker saw that reorder one datagram.
   Keeping the order needs a barrier between both paths, and a further round trip in each stall.
 - The clients of one tunnel stall together, as those of TCP do in an evacuation.
-- A client that has answered nothing since one upgrade still has IDs of an exited process. A rollback to 0.4.0, which does not read the list of such IDs, then resets it.
 - A packet that the source of an evacuation forwards loses its ECN mark.

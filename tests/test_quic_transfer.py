@@ -1,6 +1,7 @@
 """An upgrade transfers QUIC and WebTransport connections, and the old process exits."""
 
 import select
+import socket
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 from aioquic.tls import CipherSuite
 
-from cluster import PREVIOUS_BINARY, Cluster, run_dev_cluster
+from cluster import PREVIOUS_BINARY, Cluster, run_dev_cluster, wait_until
 from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault
 from ledger_clients import Ledger
 from quic_client import LedgerStream, QuicClient, run_clients_until
@@ -148,9 +149,77 @@ def test_rollback_loses_no_batch_of_a_stopped_predecessor(
     pid = upgrader.upgrade_gateway()
     assert select.select(clients, [], [], 60)[0]
     with stop_processes(pid):
-        upgrader.gateway.command[0] = PREVIOUS_BINARY
-        successor = upgrader.start_successor()
-        assert successor.stdout
-        successor.stdout.readline()
+        # The imported clients retire their old IDs, which would also block the rollback.
+        idle_time = time.monotonic() + 1
+        run_clients_until(clients, lambda: time.monotonic() > idle_time)
+        try_rollback(upgrader)
     for stream in [*streams, LedgerStream(late_client)]:
         stream.exchange_requests()
+
+
+def try_rollback(upgrader: Upgrader) -> bool:
+    """Return whether a successor of the previous release has committed."""
+    upgrader.gateway.command[0] = PREVIOUS_BINARY
+    successor = upgrader.start_successor()
+    assert successor.stdout
+    if is_committed := successor.stdout.readline().startswith(b"took over"):
+        upgrader.gateway.pid = successor.pid
+    return is_committed
+
+
+def wait_for_rollback(upgrader: Upgrader, stream: LedgerStream) -> None:
+    """Use `stream` until its client has retired its old IDs and a rollback has committed."""
+
+    def exchange_and_roll_back() -> bool:
+        stream.exchange_requests()
+        return try_rollback(upgrader)
+
+    wait_until(exchange_and_roll_back, "a rollback")
+    stream.exchange_requests()
+
+
+@pytest.mark.upgrade
+def test_rollback_fails_until_a_silent_client_has_retired_its_old_ids(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    address = upgrader.gateway.public_ip, ledger.ports["quic"]
+    stream = LedgerStream(QuicClient(cluster, address, idle_timeout=300))
+    stream.exchange_requests()
+    replace_process(upgrader)
+    is_committed = try_rollback(upgrader)
+    # The packets that are already sent would give the client new IDs.
+    stream.client.rebind_socket()
+    stream.exchange_requests()
+    assert not is_committed
+    assert "has not retired its old connection IDs" in upgrader.read_log()
+    wait_for_rollback(upgrader, stream)
+
+
+@pytest.mark.upgrade
+def test_packet_with_a_retired_id_does_not_loop_after_a_rollback(
+    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
+) -> None:
+    address = upgrader.gateway.public_ip, ledger.ports["quic"]
+    stream = LedgerStream(QuicClient(cluster, address, idle_timeout=300))
+    stream.exchange_requests()
+    first_id = stream.client.quic._peer_cid.cid
+    # An unfinished handshake keeps the issuer of `first_id` running.
+    late_client = start_handshake(cluster, upgrader.gateway.public_ip, ledger, "quic")
+    upgrader.upgrade_gateway()
+    stream.client.run_until(lambda: stream.client.quic._peer_cid.cid != first_id)
+    wait_for_rollback(upgrader, stream)
+
+    def count_forwarded_packets() -> float:
+        return upgrader.gateway.read_metrics()["splice_gateway_quic_forwarded_packets_total"]
+
+    def is_forwarding_idle() -> bool:
+        first_count = count_forwarded_packets()
+        time.sleep(0.5)
+        return count_forwarded_packets() == first_count
+
+    initial_count = count_forwarded_packets()
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(b"\x40" + first_id + bytes(40), address)
+    wait_until(lambda: count_forwarded_packets() > initial_count, "the forwarded packet")
+    wait_until(is_forwarding_idle, "the end of the forwarding")
+    LedgerStream(late_client).exchange_requests()

@@ -389,6 +389,7 @@
 - [A restore turned a newer host's service into an external one, and its agent then killed it](restore-new-host.md)
 - [A restore ended the drain of an expired gateway, and reverted the policy's halt](restore-omits-safeguards.md)
 - [After a restore, gateways no longer forwarded the packets of established QUIC connections](restore-quic-forwarding.md)
+- [A rollback to 0.4.0 reset a silent QUIC client](rollback-resets-silent-quic-client.md)
 - [A restore started the revision before the backup's running one](restore-reopens-trial.md)
 - [A restore repeated a finished drain, and closed every client of that gateway](restore-repeats-drain.md)
 - [A restored service waited for a gateway that had been replaced long before](restore-replaced-gateway.md)

@@ -200,10 +200,12 @@ fn send_offer(
         channel.send(&TunnelExport::UdpSockets(udp_sockets), descriptors)?;
     }
     let indexes = session.predecessors.list_pending_quic_requests();
-    if !indexes.is_empty() {
-        tracing::warn!(
-            "a predecessor has not sent its QUIC batch, so an upgrade to release 0.4.0 fails"
-        );
+    if !indexes.is_empty() || data_path.quic.has_unretired_ids() {
+        let cause = match indexes.is_empty() {
+            true => "a transferred QUIC client has not retired its old connection IDs",
+            false => "a predecessor has not sent its QUIC batch",
+        };
+        tracing::warn!("{cause}, so an upgrade to release 0.4.0 fails; other releases continue");
         channel
             .send(&TunnelExport::PendingQuicRequests(indexes), &ExportedDescriptors::default())?;
     }

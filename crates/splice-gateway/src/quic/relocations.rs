@@ -3,7 +3,12 @@
 //! A worker looks here only for a packet that its endpoint does not know. All gateways of a group
 //! share the reset key, so answering that packet with a stateless reset would end a live connection.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{
+    collections::HashMap,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::RwLock;
 use quinn_proto::ConnectionId;
@@ -16,8 +21,13 @@ use super::{
     forwarding::Owner,
     ingress::{Datagram, transfer_to_worker},
     message::{Hop, Message, OwnedDatagram},
+    settings::get_idle_timeout,
 };
 use crate::evacuation::FlowKey;
+
+/// A replaced process returns packets for this long after the last request of the newest process.
+/// Release 0.4.0 sends no request, and would forward each returned packet again, in an endless loop.
+const RETURN_PERIOD: Duration = Duration::from_secs(2);
 
 /// Takes a client's packets to the target of an evacuation.
 pub(crate) type Outbox = mpsc::Sender<(Flow, Vec<u8>)>;
@@ -35,6 +45,10 @@ struct Table {
     /// The name of an evacuation's target.
     target: Option<(Arc<str>, Outbox)>,
     forwarding: Forwarding,
+    /// When this process last learned of IDs that do not name the process of their connection.
+    inherit_time: Option<Instant>,
+    /// The last call of [`QuicResources::release_frozen_ids`].
+    release_time: Option<Instant>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -138,7 +152,9 @@ impl Relocations {
     pub(crate) fn import_inherited_ids(&self, ids: &[(Vec<u8>, u8)]) {
         let ids = ids.iter().filter(|(id, _)| id.len() == CONNECTION_ID_LEN);
         let entries = ids.map(|(id, index)| (ConnectionId::new(id), Location::Predecessor(*index)));
-        self.0.write().locations.extend(entries);
+        let table = &mut *self.0.write();
+        table.locations.extend(entries);
+        table.inherit_time = Some(Instant::now());
     }
 
     /// Forgets the IDs of a predecessor that has exited.
@@ -155,6 +171,7 @@ impl Relocations {
     ) {
         let (mut table, location) = (self.0.write(), Location::Worker(worker_index));
         table.locations.extend(client_ids.iter().flatten().map(|&id| (id, location.clone())));
+        table.inherit_time = Some(Instant::now());
         let create_guard =
             |ids| InheritedIds { relocations: self.clone(), ids, location: location.clone() };
         send_import(client_ids.into_iter().map(create_guard).collect());
@@ -175,10 +192,22 @@ impl Table {
 }
 
 impl QuicResources {
+    /// Returns whether a client may still use an ID that only this table can route.
+    ///
+    /// A client retires such IDs once it reads a packet, or reaches its idle timeout. One that keeps
+    /// them for two idle timeouts violates RFC 9000 section 5.1.2, and must not block a rollback.
+    pub(crate) fn has_unretired_ids(&self) -> bool {
+        let table = self.relocations.0.read();
+        let is_inherited = |it| matches!(it, &Location::Worker(_) | &Location::Predecessor(_));
+        table.inherit_time.is_some_and(|it| it.elapsed() < 2 * get_idle_timeout(&self.config))
+            && table.locations.values().any(is_inherited)
+    }
+
     /// Routes the buffered packets of a batch again. The connections that no worker has imported
     /// since their export are now at the gateway `target`, or without one at the newest process.
     pub(crate) fn release_frozen_ids(&self, target: Option<&str>) {
         let table = &mut *self.relocations.0.write();
+        table.release_time = Some(Instant::now());
         let new_location =
             target.map_or(Location::Successor, |name| Location::Gateway(name.into()));
         for id in mem::take(&mut table.frozen_ids) {
@@ -232,7 +261,11 @@ impl QuicDriver {
                     address.inspect(|&address| self.forward_to_gateway(address, datagram));
                 }
             },
-            Some(Location::Successor) => self.return_to_successor(datagram),
+            Some(Location::Successor) => {
+                if table.release_time.is_some_and(|time| self.now < time + RETURN_PERIOD) {
+                    self.return_to_successor(datagram);
+                }
+            }
             Some(&Location::Predecessor(index)) => return self.forward_to_process(index, datagram),
             None => {
                 let Some((target, outbox)) = table.get_open_target() else { return false };

@@ -28,6 +28,10 @@ const RETRY_TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Half of the shortest UDP mapping lifetime that is common in NATs (RFC 9308 section 3.2).
 const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
+pub(super) fn get_idle_timeout(config: &Config) -> Duration {
+    2 * Duration::from_millis(config.timeouts.keepalive_ms)
+}
+
 /// Returns a key that the gateways of `group` share.
 pub(crate) fn derive_group_key(secret: u128, purpose: &str, group: &str) -> hkdf::Prk {
     let salt = format!("splice quic {purpose} {group}");
@@ -115,7 +119,7 @@ impl Settings {
 }
 
 pub(super) fn build_transport_config(config: &Config) -> TransportConfig {
-    let idle_timeout = 2 * Duration::from_millis(config.timeouts.keepalive_ms);
+    let idle_timeout = get_idle_timeout(config);
     let mut transport = TransportConfig::default();
     transport
         .max_concurrent_bidi_streams(

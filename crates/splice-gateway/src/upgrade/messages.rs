@@ -107,6 +107,7 @@ pub(crate) enum TunnelExport {
     OutboundSession(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The indexes of the earlier processes that have not answered [`Directive::PassQuicTunnels`].
     /// Release 0.4.0 cannot read it, so an upgrade to that release fails instead of losing the batch.
+    /// It is also sent, possibly empty, while a client has IDs that release 0.4.0 would reset.
     PendingQuicRequests(Vec<u8>),
 }
 
