@@ -274,7 +274,8 @@ def test_forwarding_lasts_until_the_hook_succeeds(machines: EvacuationLab) -> No
     for gateway in lab.gateways:
         gateway.kill()
         machines.kill_helper(gateway)
-        machines.start_helper(gateway, ["setpriv", "--bounding-set=-all,+net_admin,+bpf"])
+        capabilities = "-all,+net_admin,+bpf,+net_bind_service"
+        machines.start_helper(gateway, ["setpriv", f"--bounding-set={capabilities}"])
         command, gateway.command = gateway.command, wrap_command(gateway, NO_CAPABILITIES)
         machines.start_gateway(gateway)
         gateway.command = command
