@@ -1,5 +1,6 @@
 """A finished match's player who keeps sending reaches the port's next owner through no gateway."""
 
+import contextlib
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, Node, run_dev_cluster, wait_until
+from gateway_upgrade import create_upgrader
 from udp_clients import Player
 
 IDLE_TIMEOUT_S = 3
@@ -91,6 +93,34 @@ def test_restarted_gateway_hears_a_former_player_until_its_silence(tmp_path: Pat
         with Player(gateway.public_ip, port, *address) as returning_player:
             wait_until(lambda: not has_flows_or_records(cluster), "the flows to expire", 60)
             assert returning_player.exchange().service == "second"
+
+
+def test_former_players_fill_no_gateway_and_stay_out_after_an_upgrade(tmp_path: Path) -> None:
+    """The matches have three times `udp.max_flows` players."""
+    limits = "--set=gateway.udp.max_flows=8", "--set=gateway.udp.idle_timeout_ms=600000"
+    with (
+        run_dev_cluster(
+            tmp_path / "cluster", "--control-nodes=1", "--gateways=1", *limits
+        ) as cluster,
+        create_upgrader(gateway := cluster.gateways[0]) as upgrader,
+        contextlib.ExitStack() as stack,
+    ):
+        port, players = cluster.create_service("match-0", "udp")["udp"], []
+        for index in range(4):
+            for _ in range(6):
+                players.append(stack.enter_context(Player(gateway.public_ip, port)))
+                assert wait_until(players[-1].probe, "a reply").service == f"match-{index}"
+            cluster.run_command("service", "delete", f"match-{index}")
+            cluster.create_ledger(f"match-{index + 1}", f"udp://0.0.0.0:{port}")
+        upgrader.upgrade_gateway()
+        with Player(gateway.public_ip, port) as new_player:
+            assert wait_until(new_player.probe, "a new player's reply").service == "match-4"
+        for player in players:
+            player.socket.send(b"late")
+        wait_until(
+            lambda: gateway.read_gateway_metric(FORMER_OWNER_METRIC) == len(players),
+            "the drop of each former player's datagram",
+        )
 
 
 def has_flows_or_records(cluster: Cluster) -> bool:

@@ -122,6 +122,7 @@
 - [A killed helper process left a service that reset all new clients](killed-helper-leaves-half-dead-service.md)
 - [A move lost a DNS answer that was in flight](move-loses-dns-answer.md)
 - [A finished match's player reached the port's next owner](udp-former-owner.md)
+- [The flows of finished matches filled a gateway](udp-former-flows-fill-gateway.md)
 - [Two reasons were unreadable](unreadable-reasons.md)
 - [An unused key from a machine with a fast clock escaped a revocation of its name](fast-clock-key.md)
 - [Agents deleted services' files while a new control cluster waited for its restore](files-deleted-before-restore.md)

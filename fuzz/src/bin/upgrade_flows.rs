@@ -28,5 +28,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     state.1.into_iter().for_each(|flow| table.import_flow(flow, None, now));
     assert_eq!(table.export_ended_flows(now).values().map(Vec::len).sum::<usize>(), flow_count);
     table.release_flows();
-    assert_eq!(resources.count_flows(), 0);
+    assert_eq!(resources.count_flows() + resources.count_former_flows(), 0);
 });

@@ -120,7 +120,7 @@ impl FlowAdmission {
         let has_space = free_count > 0
             && group.unconfirmed_flows.len() < options.max_unconfirmed_flows
             && check_source_share(group.flow_count, free_count, options.max_flows).is_ok();
-        let evicted_key = match has_space || ended_flow.is_some() {
+        let evicted_key = match has_space || ended_flow.is_some_and(Flow::is_current) {
             true => None,
             false => Some(group.unconfirmed_flows.first().ok_or(DropReason::FlowLimit)?.1),
         };
@@ -137,7 +137,11 @@ impl FlowAdmission {
         Ok(Grant { service, destination, evicted_key, prefix_permit })
     }
 
+    /// Only current flows count in their group.
     pub fn add_flow(&mut self, key: FlowKey, flow: &Flow) {
+        if !flow.is_current() {
+            return;
+        }
         let group = self.groups.entry(get_group_key(flow)).or_default();
         group.flow_count += 1;
         if flow.return_path != ReturnPath::Confirmed {
@@ -156,7 +160,8 @@ impl FlowAdmission {
     }
 
     pub fn remove_flow(&mut self, key: FlowKey, flow: &Flow) {
-        let Some(group) = self.groups.get_mut(&get_group_key(flow)) else { return };
+        let group = self.groups.get_mut(&get_group_key(flow)).filter(|_| flow.is_current());
+        let Some(group) = group else { return };
         group.unconfirmed_flows.remove(&(flow.start_time, key));
         group.flow_count -= 1;
         if group.flow_count == 0 {

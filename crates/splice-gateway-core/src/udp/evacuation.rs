@@ -60,7 +60,8 @@ impl<L: Copy> FlowTable<L> {
     /// evacuation leaves such flows at its target, while their clients continue at its source.
     pub fn remove_superseded_flows(&mut self, states: &[FlowState], core: &mut WorkerCore<L>) {
         for state in states {
-            if let Some(key) = self.find_flow(state.path) {
+            if let Some(key) = self.find_flow(state.path).filter(|&it| !self.flows[it].is_summary())
+            {
                 self.remove_flow(key, CloseReason::FlowEvicted, core);
             }
         }

@@ -10,7 +10,7 @@ use splice_proto::{
     tunnel::Tunnel,
 };
 
-use super::FlowPath;
+use super::{FlowPath, former::FlowKind};
 use crate::{ClientKey, FlowRecords, Lease, Permit, StreamKey, prefix_limits::PrefixPermit};
 
 /// The limit of QUIC, by RFC 9000, section 8.
@@ -26,6 +26,7 @@ slotmap::new_key_type! {
 pub(super) struct Flow {
     pub path: FlowPath,
     pub service_id: ServiceId,
+    pub kind: FlowKind,
     pub start_time: Instant,
     pub input_time: Instant,
     /// Its entry among the idle timers. Input does not move that.
@@ -35,6 +36,7 @@ pub(super) struct Flow {
     pub return_path: ReturnPath,
     /// `None` once the flow has ended.
     pub session: Option<Session>,
+    /// From the counter of its `kind`.
     pub _permit: Permit,
 }
 
@@ -71,6 +73,14 @@ pub(super) struct InputQueue {
 }
 
 impl Flow {
+    pub fn is_current(&self) -> bool {
+        matches!(self.kind, FlowKind::Current)
+    }
+
+    pub fn is_summary(&self) -> bool {
+        matches!(self.kind, FlowKind::Summary(_))
+    }
+
     pub fn get_status(&self) -> FlowStatus {
         match (&self.session, self.return_path) {
             (None, _) => FlowStatus::Ended,
@@ -81,12 +91,23 @@ impl Flow {
 
     /// Queues `status` for the gateway's next report to control.
     pub fn report_status(&mut self, status: FlowStatus, records: &FlowRecords, now: Instant) {
-        let FlowPath { client_address, public_address } = self.path;
-        let binding = FlowBinding { client_address, public_address, service_id: self.service_id };
         let is_trusted = self.return_path == ReturnPath::Confirmed || status == FlowStatus::Ended;
-        records.queue_change(binding, status, is_trusted);
+        if !self.is_summary() {
+            queue_status(records, self.path, self.service_id, status, is_trusted);
+        }
         self.report_time = now;
     }
+}
+
+pub(super) fn queue_status(
+    records: &FlowRecords,
+    FlowPath { client_address, public_address }: FlowPath,
+    service_id: ServiceId,
+    status: FlowStatus,
+    is_trusted: bool,
+) {
+    let binding = FlowBinding { client_address, public_address, service_id };
+    records.queue_change(binding, status, is_trusted);
 }
 
 impl ReturnPath {

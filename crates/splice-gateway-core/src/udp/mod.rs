@@ -8,6 +8,7 @@ mod admission;
 mod evacuation;
 mod flood;
 mod flow;
+mod former;
 mod shared;
 mod table;
 #[cfg(test)]
@@ -30,7 +31,8 @@ pub use table::FlowTable;
 pub(crate) use table::decrement_count;
 pub use transfer::FlowState;
 
-use crate::{Admission, Counter, Destination, Directory};
+use self::former::FlowKind;
+use crate::{Admission, Counter, Destination, Directory, Permit};
 
 /// Identifies a flow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +48,8 @@ pub struct FlowPath {
 pub struct UdpOptions {
     /// A flow ends once its client has sent nothing for this long.
     pub idle_timeout_ms: u64,
-    /// The flows of the whole gateway, ended ones included.
+    /// The flows of the whole gateway, ended ones included. Those whose service has lost their
+    /// address have a second limit of this size, which refuses nobody.
     pub max_flows: usize,
     /// The unconfirmed flows of one service and port. A further one evicts the oldest.
     pub max_unconfirmed_flows: usize,
@@ -92,6 +95,8 @@ pub struct FlowResources {
     directory: Arc<Directory>,
     admission: Arc<Admission>,
     flows: Counter,
+    /// Former flows and their summaries.
+    former_flows: Counter,
     /// Backs the datagrams that wait for their tunnel.
     queue_pool: Pool,
     /// The number of services that have flows, by public port and IP.
@@ -114,15 +119,21 @@ impl FlowResources {
             directory,
             admission,
             flows,
+            former_flows: Counter::default(),
             queue_pool,
             owner_counts,
             shared_flows,
         })
     }
 
-    /// Returns the number of flows, ended ones included.
+    /// Returns the number of flows that count against `max_flows`, ended ones included.
     pub fn count_flows(&self) -> usize {
         self.flows.get_count()
+    }
+
+    /// Returns the number of flows whose service has lost their address. A summary counts as one.
+    pub fn count_former_flows(&self) -> usize {
+        self.former_flows.get_count()
     }
 
     /// Returns the public addresses that have flows.
@@ -144,6 +155,13 @@ impl FlowResources {
     pub fn is_udp_address(&self, address: SocketAddr) -> bool {
         let mut destination = Destination::from_address(Scheme::Udp, address);
         self.has_flows(address) || self.directory.route_destination(&mut destination).is_ok()
+    }
+
+    fn acquire_permit(&self, kind: &FlowKind) -> Permit {
+        match kind {
+            FlowKind::Current => self.flows.acquire_permit(),
+            FlowKind::Former | FlowKind::Summary(_) => self.former_flows.acquire_permit(),
+        }
     }
 
     fn get_idle_timeout(&self) -> Duration {

@@ -23,6 +23,7 @@ use super::{
     DropReason, FlowPath, FlowResources, FlowSummary,
     admission::{Denial, FlowAdmission, Grant},
     flow::{Flow, FlowKey, ReturnPath, Session},
+    former::FlowKind,
 };
 use crate::{ClientEvent, ClientKey, CloseReason, Destination, MapUpdate, WorkerCore};
 
@@ -40,12 +41,12 @@ pub struct FlowTable<L> {
     pub(super) resources: Arc<FlowResources>,
     pub(super) flows: SlotMap<FlowKey, Flow>,
     /// A map would store each path a second time.
-    keys_by_path: HashTable<FlowKey>,
+    pub(super) keys_by_path: HashTable<FlowKey>,
     /// Clients choose the paths, so their hash is keyed.
     hasher: RandomState,
     pub(super) keys_by_client: SecondaryMap<ClientKey, FlowKey>,
     /// The number of flows of each public address and service.
-    flow_counts: BTreeMap<(SocketAddr, ServiceId), usize>,
+    pub(super) flow_counts: BTreeMap<(SocketAddr, ServiceId), usize>,
     admission: FlowAdmission,
     idle_timers: BTreeSet<(Instant, FlowKey)>,
     /// The clients that have a stream and a queue, served round-robin.
@@ -86,6 +87,7 @@ impl<L: Copy> FlowTable<L> {
             flow.session.is_some()
         });
         let result = match known_key {
+            None if self.renew_summarized_client(path, core.now()) => Err(DropReason::FormerOwner),
             _ if data.len() > MAX_PAYLOAD_BYTES => Err(DropReason::Oversized),
             Some(key) if is_open => Ok(key),
             _ => self.open_flow(path, known_key, core),
@@ -161,15 +163,19 @@ impl<L: Copy> FlowTable<L> {
         if lost_owners.is_empty() {
             return;
         }
-        let flows = self.keys_by_client.values().map(|&key| (key, &self.flows[key]));
-        let flows =
-            flows.filter(|(_, it)| lost_owners.contains(&(it.path.public_address, it.service_id)));
-        for (key, service_id) in Vec::from_iter(flows.map(|(key, it)| (key, it.service_id))) {
-            let reason = match self.resources.directory.get_service(service_id) {
+        let flows = self.flows.iter().filter(|(_, it)| {
+            it.is_current() && lost_owners.contains(&(it.path.public_address, it.service_id))
+        });
+        let mut keys = Vec::from_iter(flows.map(|(key, _)| key));
+        // Confirmed flows are the first to get the remaining entries for former flows.
+        keys.sort_by_key(|&key| self.flows[key].return_path != ReturnPath::Confirmed);
+        for key in keys {
+            let reason = match self.resources.directory.get_service(self.flows[key].service_id) {
                 Some(_) => AbortReason::WrongService,
                 None => AbortReason::ServiceDeleted,
             };
             self.end_session(key, reason.into(), core);
+            self.retire_flow(key, core.now());
         }
     }
 
@@ -205,7 +211,8 @@ impl<L: Copy> FlowTable<L> {
 
     /// Returns every flow, with its public address.
     pub fn iter_summaries(&self) -> impl Iterator<Item = (SocketAddr, FlowSummary)> {
-        self.flows.values().map(|flow @ &Flow { path, start_time, .. }| {
+        let flows = self.flows.values().filter(|flow| !flow.is_summary());
+        flows.map(|flow @ &Flow { path, start_time, .. }| {
             let is_established =
                 flow.input_time > start_time || flow.get_status() != FlowStatus::Unconfirmed;
             let client_address = path.client_address;
@@ -254,16 +261,17 @@ impl<L: Copy> FlowTable<L> {
                 Ok(grant) => grant,
                 Err(Denial::Drop(reason)) => return Err(reason),
                 Err(Denial::FormerOwner(service_id)) => {
-                    // From here on this gateway measures the client's silence, and renews the record.
-                    if self.resources.count_flows() < self.resources.options.max_flows {
-                        let key = self.insert_flow(path, service_id, return_path, [now; 2]);
-                        self.report_flow(key, now);
-                    }
+                    self.adopt_former_flow(path, service_id, return_path, now);
                     return Err(DropReason::FormerOwner);
                 }
             };
-        let key =
-            ended_key.unwrap_or_else(|| self.insert_flow(path, service.id, return_path, [now; 2]));
+        let key = ended_key.unwrap_or_else(|| {
+            self.insert_flow(path, service.id, FlowKind::Current, return_path, [now; 2])
+        });
+        if !self.flows[key].is_current() {
+            // Its service has the address again.
+            self.set_flow_kind(key, FlowKind::Current);
+        }
         if let Some(key) = evicted_key {
             self.remove_flow(key, CloseReason::FlowEvicted, core);
         }
@@ -288,6 +296,7 @@ impl<L: Copy> FlowTable<L> {
         &mut self,
         path: FlowPath,
         service_id: ServiceId,
+        kind: FlowKind,
         return_path: ReturnPath,
         [start_time, input_time]: [Instant; 2],
     ) -> FlowKey {
@@ -301,7 +310,8 @@ impl<L: Copy> FlowTable<L> {
             report_time: start_time,
             return_path,
             session: None,
-            _permit: self.resources.flows.acquire_permit(),
+            _permit: self.resources.acquire_permit(&kind),
+            kind,
         });
         let hash_path = |&key: &FlowKey| self.hasher.hash_one(self.flows[key].path);
         self.keys_by_path.insert_unique(hash_path(&key), key, hash_path);
@@ -317,10 +327,21 @@ impl<L: Copy> FlowTable<L> {
         key
     }
 
+    pub(super) fn set_flow_kind(&mut self, key: FlowKey, kind: FlowKind) {
+        let flow = &mut self.flows[key];
+        self.admission.remove_flow(key, flow);
+        (flow._permit, flow.kind) = (self.resources.acquire_permit(&kind), kind);
+        self.admission.add_flow(key, flow);
+    }
+
+    #[inline]
+    pub(super) fn hash_path(&self, path: FlowPath) -> u64 {
+        self.hasher.hash_one(path)
+    }
+
     #[inline]
     pub(super) fn find_flow(&self, path: FlowPath) -> Option<FlowKey> {
-        let hash = self.hasher.hash_one(path);
-        self.keys_by_path.find(hash, |&key| self.flows[key].path == path).copied()
+        self.keys_by_path.find(self.hash_path(path), |&key| self.flows[key].path == path).copied()
     }
 
     pub(super) fn remove_flow(

@@ -1,8 +1,13 @@
 //! The limits on flows, on a fake clock. No holder answers, so every datagram is queued.
 
-use std::{collections::BTreeMap, net::Ipv4Addr};
+use std::{collections::BTreeMap, net::Ipv4Addr, ops::Range};
 
-use splice_proto::{budget::Budget, id::StreamId, settings::Settings, tunnel::Event};
+use splice_proto::{
+    budget::Budget,
+    id::{ServiceId, StreamId},
+    settings::Settings,
+    tunnel::Event,
+};
 
 use super::*;
 use crate::{
@@ -14,6 +19,8 @@ use crate::{
 struct Fixture {
     core: WorkerCore<ClientKey>,
     table: FlowTable<ClientKey>,
+    /// The service that has port 1.
+    owner_id: ServiceId,
 }
 
 fn create_path(ip: u32, client_port: u16, public_port: u16) -> FlowPath {
@@ -45,7 +52,7 @@ impl Fixture {
         };
         let resources = FlowResources::new(options, directory.into(), admission.into(), 1 << 20);
         let core = WorkerCore::new(0, settings, get_start_time());
-        Self { core, table: FlowTable::new(resources, |key| key) }
+        Self { core, table: FlowTable::new(resources, |key| key), owner_id: create_service(1).id }
     }
 
     fn send_datagram(&mut self, path: FlowPath, data: &[u8]) {
@@ -70,6 +77,27 @@ impl Fixture {
         let is_admitted = self.find_session(path).is_some() && self.send_reply(path, 1);
         self.send_datagram(path, b"");
         is_admitted
+    }
+
+    /// Gives port 1 to the service `service_number`.
+    fn change_owner(&mut self, service_number: u128) {
+        let (service, url) = (create_service(service_number), "udp://0.0.0.0:1".parse().unwrap());
+        let mut entries = self.table.resources.directory.lock_entries();
+        entries.urls.remove(&url, &Some(std::mem::replace(&mut self.owner_id, service.id)));
+        entries.urls.insert(&url, Some(service.id));
+        entries.services.insert(service.id, service);
+        drop(entries);
+        self.table.end_unlisted_flows(|_| true, &mut self.core);
+    }
+
+    /// Returns how many of the clients at `ips` reach the owner of port 1.
+    fn count_admitted(&mut self, ips: Range<u32>) -> usize {
+        ips.filter(|&ip| self.confirm_flow(create_path(ip, 1, 1))).count()
+    }
+
+    fn advance_clock(&mut self, duration_s: u64) {
+        self.core.start_turn(self.core.now() + Duration::from_secs(duration_s));
+        self.table.advance_flows(&mut self.core);
     }
 
     fn take_drops(&mut self) -> BTreeMap<&'static str, u64> {
@@ -123,6 +151,81 @@ fn one_service_never_takes_the_last_flows() {
     assert_eq!((0..1000).filter(|&ip| fixture.confirm_flow(create_path(ip, 1, 1))).count(), 701);
     assert!(fixture.take_drops().contains_key("flow_limit"));
     assert!(fixture.confirm_flow(create_path(0, 1, 2)));
+}
+
+/// Returns the state after 30 matches on port 1. Their clients have the IPs `0..1500`.
+fn run_matches() -> Fixture {
+    let mut fixture = Fixture::new(UdpOptions { max_flows: 64, ..UdpOptions::default() });
+    let mut admitted_count = 0;
+    for index in 0..30 {
+        admitted_count += fixture.count_admitted(50 * index..50 * (index + 1));
+        fixture.change_owner((10 + index).into());
+    }
+    assert_eq!(admitted_count, 1499, "one client has the fingerprint of an earlier one");
+    fixture
+}
+
+#[test]
+fn former_flows_take_bounded_space_and_keep_only_their_own_clients_out() {
+    let mut fixture = run_matches();
+    let resources = fixture.table.resources.clone();
+    assert_eq!(resources.count_flows(), 0);
+    assert!(resources.count_former_flows() <= 65);
+    for _ in 0..5 {
+        fixture.advance_clock(59);
+        fixture.take_drops();
+        assert_eq!(fixture.count_admitted(0..1500), 0);
+        assert_eq!(fixture.take_drops(), [("former_owner", 3000)].into());
+    }
+    let records = std::iter::repeat_with(|| resources.directory.flow_records.take_changes());
+    let records: Vec<_> = records.take_while(|it| !it.is_empty()).flatten().collect();
+    assert!(records.iter().all(|(binding, _)| binding.client_address.port() == 1));
+    assert_eq!(fixture.count_admitted(1500..1550), 50);
+}
+
+#[test]
+fn summary_forgets_each_client_after_its_own_silence() {
+    let mut fixture = run_matches();
+    for _ in 0..4 {
+        fixture.advance_clock(30);
+        assert_eq!(fixture.count_admitted(1000..1450), 0);
+    }
+    assert_eq!(fixture.count_admitted(1450..1500), 50);
+    fixture.advance_clock(60);
+    let resources = &fixture.table.resources;
+    assert_eq!((resources.count_flows(), resources.count_former_flows()), (0, 0));
+    assert!(!resources.has_flows("0.0.0.0:1".parse().unwrap()));
+}
+
+#[test]
+fn former_clients_stay_out_at_a_gateway_that_has_its_own_summary() {
+    let (mut source, mut target) = (run_matches(), run_matches());
+    assert_eq!(source.count_admitted(2000..2050), 50);
+    assert_eq!(target.count_admitted(3000..3050), 50);
+    for fixture in [&mut source, &mut target] {
+        fixture.change_owner(100);
+        fixture.advance_clock(59);
+    }
+    let now = source.core.now();
+    let state = postcard::to_vec(&source.table.export_ended_flows(now)[&1]).unwrap();
+    let flows: Vec<FlowState> = postcard::from_bytes_exact(&state).unwrap();
+    target.table.remove_superseded_flows(&flows, &mut target.core);
+    flows.into_iter().for_each(|flow| target.table.import_flow(flow, None, now));
+    target.table.end_unlisted_flows(|_| true, &mut target.core);
+    assert_eq!([0..1500, 2000..2050, 3000..3050].map(|ips| target.count_admitted(ips)), [0; 3]);
+    assert_eq!(target.count_admitted(4000..4050), 50);
+}
+
+#[test]
+fn former_flow_counts_again_when_its_service_regains_the_port() {
+    let mut fixture = Fixture::new(UdpOptions::default());
+    let resources = fixture.table.resources.clone();
+    assert_eq!(fixture.count_admitted(0..10), 10);
+    fixture.change_owner(2);
+    assert_eq!((resources.count_flows(), resources.count_former_flows()), (0, 10));
+    fixture.change_owner(1);
+    assert_eq!(fixture.count_admitted(0..4), 4);
+    assert_eq!((resources.count_flows(), resources.count_former_flows()), (4, 6));
 }
 
 #[test]

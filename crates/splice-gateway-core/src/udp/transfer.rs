@@ -12,6 +12,7 @@ use splice_proto::id::ServiceId;
 use super::{
     DropReason, FlowPath, FlowTable,
     flow::{Flow, ReturnPath, Session},
+    former::FlowKind,
 };
 use crate::{ClientKey, Lease, StreamKey};
 
@@ -25,6 +26,7 @@ pub struct FlowState {
     return_path: ReturnPath,
     byte_counts: [u64; 2],
     queued_datagrams: Vec<ByteBuf>,
+    kind: FlowKind,
 }
 
 impl<L: Copy> FlowTable<L> {
@@ -51,7 +53,13 @@ impl<L: Copy> FlowTable<L> {
         now: Instant,
     ) {
         let times = [state.age, state.idle_time].map(|it| now.checked_sub(it).unwrap_or(now));
-        let key = self.insert_flow(state.path, state.service_id, state.return_path, times);
+        let is_full = self.resources.count_former_flows() >= self.resources.options.max_flows;
+        let kind = match state.kind {
+            // `end_unlisted_flows` then adds it to a summary.
+            FlowKind::Former if is_full => FlowKind::Current,
+            kind => kind,
+        };
+        let key = self.insert_flow(state.path, state.service_id, kind, state.return_path, times);
         let Some((client, stream, lease)) = client else { return self.report_flow(key, now) };
         let permit = self.resources.admission.inherit_flow(state.path.client_address.ip(), now);
         let mut session = Session::new(client, stream, lease, permit);
@@ -77,5 +85,6 @@ pub(super) fn export_state(flow: &Flow, now: Instant) -> FlowState {
         return_path: flow.return_path,
         byte_counts: flow.session.as_ref().map_or([0; 2], |session| session.byte_counts),
         queued_datagrams: queue.map(|data| ByteBuf::from(&data[..])).collect(),
+        kind: flow.kind.clone(),
     }
 }

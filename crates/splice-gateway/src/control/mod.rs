@@ -252,7 +252,8 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         metrics.budget_used_bytes.set(used_bytes);
         metrics.budget_peak_bytes.set(metrics.budget_peak_bytes.get().max(used_bytes));
         metrics.connections.set(session.count_connections() as i64);
-        metrics.udp_flows.set(data_path.udp.flows.count_flows() as i64);
+        let flows = &data_path.udp.flows;
+        metrics.udp_flows.set((flows.count_flows() + flows.count_former_flows()) as i64);
         metrics.udp_former_flows.set(data_path.directory.flow_records.count_former_flows() as i64);
         metrics.outbound_connections.set(data_path.outbound.count_all_legs() as i64);
         metrics.available_descriptors.set(admission.count_available_descriptors() as i64);
