@@ -26,8 +26,12 @@ finding an offset in a chain visits each of its buffers.
 
 The first version let the target guess the chains from the first backlog that it got, as a checkpoint's restore does. If that client was one of a minority, every other
 backlog took a segment for each message, and the memory test's move aborted with 17.7 MB for a pool of 6.3. Listing each chain only from its first visited buffer still exceeded a full pool by 0.8%.
-The record now lists all of the source's links. A restore without
-such records, as from a replica's checkpoint, still guesses.
+The record now lists all of the source's links.
+
+**Third fix.** A restore without such records, as from a replica's checkpoint or with few segments, still guessed. With 400 clients, of which the first ten missed
+every second message, it took 25.6 MB for the source's 2.0, and a move aborts once that exceeds the pool. The released checkpoint has no field for links, and the
+source may be of release 0.4.0. So the target now counts the backlogs for each pair of adjacent buffers, and links the most frequent pairs first. It also shares a
+small buffer that many backlogs have, which it had copied for each. The count is one more pass over the runs.
 
 | 500 clients, 8,000 broadcasts | pause before | after | without skipped clients, after |
 |---|---|---|---|
@@ -43,4 +47,4 @@ first checkpoint. So an active client's longest delay in those runs fell only fr
 **Cost.** A restore makes one more hash table entry for each buffer, and a backlog takes 16 more bytes.
 
 **Tests.** `checkpoint_visits_a_chain_once_for_all_its_recipients`, `checkpoint_omits_the_segments_that_were_copied_ahead`,
-`random_backlogs_stay_exact_through_copy_rounds_and_checkpoints` and `tests/test_queued_broadcasts.py`.
+`restored_backlogs_take_no_more_memory_than_their_originals`, `random_backlogs_stay_exact_through_copy_rounds_and_checkpoints` and `tests/test_queued_broadcasts.py`.

@@ -202,6 +202,7 @@ impl<T> Tunnel<T> {
         let (pool, now) = (&self.settings.budget.backlogs, self.writer.now);
         let buffers: Vec<_> = buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
         let mut decoder = RunDecoder::new(&copies.buffers, &buffers, pool);
+        decoder.link_chains(&runs, |id| self.streams.get(&id)?.backlog.as_deref())?;
         for run in runs {
             let stream = self.streams.get_mut(&run.stream).ok_or(CheckpointError::Malformed)?;
             decoder.push_run(run, stream.backlog.get_or_insert_with(|| Backlog::new(pool, now)))?;

@@ -3,6 +3,7 @@
 mod annotations;
 mod backlog;
 mod buffer_runs;
+mod chain_votes;
 mod changes;
 mod checkpoint;
 mod connection;

@@ -8,6 +8,7 @@ use super::{
     CheckpointError,
     backlog::{Backlog, Buffer, ChainSpan},
     buffer_runs::BufferRuns,
+    chain_votes::ChainVotes,
     send::MIN_SHARED_BYTES,
 };
 use crate::{budget::Pool, id::StreamId};
@@ -27,6 +28,8 @@ pub(super) struct RunDecoder<'a> {
     buffers: &'a [Arc<Buffer>],
     pool: &'a Pool,
     buffer_runs: BufferRuns<'a>,
+    /// For each index, the number of runs that have it. Empty before [`Self::link_chains`].
+    reference_counts: Vec<usize>,
 }
 
 /// Calls `assign_index` once for each buffer. If that omits the buffer's sent bytes, it must reset
@@ -56,7 +59,76 @@ pub(super) fn encode_runs<'a>(
 
 impl<'a> RunDecoder<'a> {
     pub fn new(copies: &'a [Arc<Buffer>], buffers: &'a [Arc<Buffer>], pool: &'a Pool) -> Self {
-        Self { copies, buffers, pool, buffer_runs: BufferRuns::default() }
+        Self {
+            copies,
+            buffers,
+            pool,
+            buffer_runs: BufferRuns::default(),
+            reference_counts: Vec::new(),
+        }
+    }
+
+    /// Links the buffers that most backlogs get in succession. It must precede [`Self::push_run`].
+    pub fn link_chains<'b>(
+        &mut self,
+        runs: &[SegmentRun],
+        find_backlog: impl Fn(StreamId) -> Option<&'b Backlog>,
+    ) -> Result<(), CheckpointError>
+    where
+        'a: 'b,
+    {
+        if runs.is_empty() {
+            return Ok(());
+        }
+        // For each index, the runs that start there and those that end there.
+        let mut boundary_counts = vec![[0; 2]; self.copies.len() + self.buffers.len()];
+        for SegmentRun { buffer_indexes: indexes, .. } in runs {
+            if indexes.is_empty() || indexes.end > boundary_counts.len() {
+                return Err(CheckpointError::Malformed);
+            }
+            boundary_counts[indexes.start][0] += 1;
+            boundary_counts[indexes.end - 1][1] += 1;
+        }
+        let (mut votes, mut open_count) = (ChainVotes::default(), 0);
+        for (index, [start_count, end_count]) in boundary_counts.into_iter().enumerate() {
+            self.reference_counts.push(open_count + start_count);
+            open_count = open_count + start_count - end_count;
+            if open_count > 0 {
+                votes.add_votes(self.get_buffer(index)?, self.get_buffer(index + 1)?, open_count);
+            }
+        }
+        for runs in runs.chunk_by(|left, right| left.stream == right.stream) {
+            let mut last = find_backlog(runs[0].stream).and_then(Backlog::get_last_buffer);
+            for run in runs {
+                if self.should_copy(run) {
+                    last = None;
+                    continue;
+                }
+                if let Some(last) = last.filter(|_| run.start_index == 0) {
+                    votes.add_votes(last, self.get_buffer(run.buffer_indexes.start)?, 1);
+                }
+                last = Some(self.get_buffer(run.buffer_indexes.end - 1)?);
+            }
+        }
+        votes.link_winners();
+        Ok(())
+    }
+
+    fn get_buffer(&self, index: usize) -> Result<&'a Arc<Buffer>, CheckpointError> {
+        let Self { copies, buffers, .. } = *self;
+        let buffer = copies.get(index).or_else(|| buffers.get(index - copies.len()));
+        buffer.ok_or(CheckpointError::Malformed)
+    }
+
+    /// Returns whether sharing the buffer of `run` would save no memory. A replica gets a growing
+    /// buffer in many such pieces.
+    fn should_copy(&self, run: &SegmentRun) -> bool {
+        let index = run.buffer_indexes.start;
+        let reference_count = self.reference_counts.get(index).copied().unwrap_or(1);
+        run.buffer_indexes.len() == 1
+            && index >= self.copies.len()
+            && (self.get_buffer(index))
+                .is_ok_and(|buffer| buffer.bytes.len() * reference_count < MIN_SHARED_BYTES)
     }
 
     pub fn push_run(
@@ -64,31 +136,25 @@ impl<'a> RunDecoder<'a> {
         run: SegmentRun,
         backlog: &mut Backlog,
     ) -> Result<(), CheckpointError> {
+        let should_copy = self.should_copy(&run);
         let SegmentRun { mut buffer_indexes, mut start_index, .. } = run;
-        let Self { copies, buffers, pool, .. } = *self;
-        let get_buffer =
-            |index: usize| copies.get(index).or_else(|| buffers.get(index - copies.len()));
         if buffer_indexes.is_empty() {
             return Err(CheckpointError::Malformed);
         }
-        let is_single = buffer_indexes.len() == 1;
         while let Some(index) = buffer_indexes.next() {
-            let buffer = get_buffer(index)
+            let buffer = Some(self.get_buffer(index)?)
                 .filter(|buffer| start_index < buffer.bytes.len())
                 .ok_or(CheckpointError::Malformed)?;
             let start_index = std::mem::take(&mut start_index);
-            // A replica gets a growing buffer in many small pieces.
-            if is_single && buffer.bytes.len() < MIN_SHARED_BYTES && index >= copies.len() {
-                backlog.push_bytes(&buffer.bytes[start_index..], pool);
+            if should_copy {
+                backlog.push_bytes(&buffer.bytes[start_index..], self.pool);
             } else {
                 backlog.get_last_buffer().inspect(|last| last.link_successor(buffer));
                 backlog.push_buffer(Arc::clone(buffer), start_index);
                 // An earlier backlog has linked and validated the buffers that this skips.
                 let end_index = self.buffer_runs.find_run_end(buffer, index);
                 let last_index = end_index.min(buffer_indexes.end - 1);
-                if get_buffer(last_index)
-                    .is_some_and(|last| backlog.extend_chain(last, last_index - index))
-                {
+                if backlog.extend_chain(self.get_buffer(last_index)?, last_index - index) {
                     buffer_indexes.start = last_index + 1;
                 }
             }

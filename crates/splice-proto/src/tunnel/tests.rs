@@ -336,3 +336,35 @@ fn copied_segments_take_no_more_memory_than_their_originals() {
     let (used_bytes, source_bytes) = (pool.used(), tunnel.settings.budget.backlogs.used());
     assert!(used_bytes <= source_bytes, "{used_bytes} bytes for {source_bytes}");
 }
+
+#[test]
+fn restored_backlogs_take_no_more_memory_than_their_originals() {
+    const IDS: std::ops::Range<u64> = 10..410;
+    for (message_length, is_copied_ahead) in [(256, false), (256, true), (100, false)] {
+        let mut tunnel = create_tunnel_without_credit(IDS);
+        // The streams that are restored first are a minority, which misses every second broadcast.
+        let ids = Vec::from_iter(tunnel.streams.keys().copied().filter(|id| IDS.contains(&id.0)));
+        for index in 0..2000 {
+            tunnel.broadcast_data(ids[index % 2 * 10..].iter().copied(), &vec![0; message_length]);
+        }
+        let settings = Arc::new(Settings::new(Budget::for_instance(256 << 20)));
+        let (mut sent, mut received) = (SentBuffers::default(), ReceivedBuffers::default());
+        if is_copied_ahead {
+            let mut record = Vec::new();
+            sent.select_buffers(&tunnel);
+            sent.write_buffers(&mut record, usize::MAX);
+            received.read_buffers(&record, &settings.budget.backlogs).unwrap();
+        }
+        let (mut checkpoint, logs) = (Vec::new(), &mut ReceivedLogs::default());
+        tunnel.write_checkpoint(&sent, &SentLogs::default(), &mut checkpoint);
+        let (input, now) = (&mut &checkpoint[..], tunnel.writer.now);
+        let _restored =
+            Tunnel::<()>::read_checkpoint(input, &mut received, logs, &settings, now).unwrap();
+        let [used_bytes, source_bytes] =
+            [&settings, &tunnel.settings].map(|it| it.budget.backlogs.used());
+        assert!(
+            used_bytes <= source_bytes,
+            "{used_bytes} bytes for {source_bytes}, message_length {message_length}, is_copied_ahead {is_copied_ahead}"
+        );
+    }
+}
