@@ -77,6 +77,25 @@ impl Clients {
         target.connection_indexes.extend(indexes);
     }
 
+    /// A tunnel carries the last input of closed connections, so a crash of its `target` may reset those too.
+    pub fn share_closed_connections(
+        &self,
+        service_id: ServiceId,
+        target: &mut Self,
+        environment: &Environment,
+    ) {
+        for &index in &self.connection_indexes {
+            let is_open = (self.peers.iter().map(|peer| peer.borrow()))
+                .any(|peer| !peer.is_closed && peer.list_indexes().contains(&index));
+            if !is_open
+                && environment.checker.connections[index].service_id == service_id
+                && !target.connection_indexes.contains(&index)
+            {
+                target.connection_indexes.push(index);
+            }
+        }
+    }
+
     /// Ends a peer that was committed to a gateway which has crashed, unless it was passed there.
     pub fn lose_peer(&mut self, peer: &SharedPeer, environment: &mut Environment) {
         for peer in self.peers.extract_if(.., |other| Rc::ptr_eq(other, peer)) {

@@ -178,6 +178,13 @@ impl Evacuation {
         }
         if self.batch_count < MAX_BATCH_COUNT && !environment.is_draining {
             self.offer_batch(source, environment);
+            for (_, service, _) in &self.batch.tunnels {
+                source.clients.share_closed_connections(
+                    service.id,
+                    &mut target.clients,
+                    environment,
+                );
+            }
             return true;
         }
         let is_finished = is_connected && is_target_running && !target.has_pending_reassignments();
@@ -318,9 +325,7 @@ impl Gateway {
             for peer in peers.iter().map(|peer| peer.borrow()) {
                 let opened = environment.checker.connections[peer.connection_index].generation;
                 let is_fenced = opened.0 > 0 && Some(opened) < generation;
-                // The loss of its tunnel closes a QUIC client at once.
-                let has_failed = peer.may_fail || peer.is_closed;
-                assert!(has_failed || !is_fenced, "P1: a fenced tunnel is imported");
+                assert!(peer.may_fail || !is_fenced, "P1: a fenced tunnel is imported");
             }
         }
     }
@@ -331,4 +336,10 @@ impl Gateway {
         workers.for_each(|worker| worker.core.extend_survey(&mut survey));
         survey.pending_reassignment_count > 0
     }
+}
+
+#[test]
+fn crash_of_a_target_may_reset_a_closed_connection_of_its_tunnel() {
+    let options = crate::environment::Options { has_evacuations: true, ..Default::default() };
+    crate::world::run_simulation(888, options);
 }

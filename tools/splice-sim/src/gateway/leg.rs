@@ -92,10 +92,10 @@ impl Leg {
             }
             (ClientEvent::TunnelLost(reason), transport) => {
                 environment.check_reset(index, reason);
+                self.peer.borrow_mut().may_fail = true;
                 let Transport::Tcp(relay, _) = transport else {
                     return self.close_client(key, reason.into(), core, environment);
                 };
-                self.peer.borrow_mut().may_fail = true;
                 relay.handle_tunnel_loss(reason);
                 return true;
             }
