@@ -26,6 +26,7 @@ STREAM_COUNT = int(os.environ.get("SPLICE_TEST_STREAM_COUNT", "400"))
 BACKLOG_POOL_BYTES = BUDGET_BYTES * 3 // 8
 REASSEMBLY_POOL_BYTES = BUDGET_BYTES * 7 // 32
 MESSAGE_LIMIT_BYTES = 1 << 20
+STALL_TIMEOUT_S = 2
 STREAMS_PER_QUIC_CONNECTION = 100
 CLIENT_BUFFER_BYTES = 4096
 # The bounds of docs/memory.md.
@@ -187,13 +188,14 @@ def instance(small_cluster: Cluster) -> Iterator[Instance]:
 @pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
 def test_memory_is_bounded_when_the_service_stops_reading(instance: Instance, scheme: str) -> None:
     def count_timeouts() -> float:
-        """Count the WebSocket clients whose partial message has stalled for 2 s."""
+        """Count the WebSocket clients whose partial message has stalled."""
         metric = 'closes_total{reason="client_timeout"}'
         return instance.cluster.gateways[0].read_gateway_metric(metric) if scheme == "ws" else 0
 
     initial_timeout_count = count_timeouts()
     # Windows grow while the service reads.
     instance.open_streams(f"read {BUDGET_BYTES // 8 // STREAM_COUNT}", scheme)
+    fill_time = time.monotonic()
     partial_senders = instance.fill_reassembly_pool() if scheme == "ws" else []
     if scheme == "ws":
         for client in instance.sockets:
@@ -210,6 +212,10 @@ def test_memory_is_bounded_when_the_service_stops_reading(instance: Instance, sc
     instance.check_memory_across_move()
     expected_count = STREAM_COUNT + len(partial_senders) + initial_timeout_count
     wait_until(lambda: instance.count_streams() + count_timeouts() == expected_count, "all streams")
+    # Only a message with a reservation can time out, and the pool has one for each partial sender.
+    timeout_count = count_timeouts() - initial_timeout_count
+    period_count = (time.monotonic() - fill_time) // STALL_TIMEOUT_S
+    assert timeout_count <= len(partial_senders) * period_count
 
 
 @pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
