@@ -60,3 +60,18 @@ four figures are for writes with a median of 90, 245, 545 and 1,800 bytes, one r
 
 A lower limit only delays the moment at which the window covers all free space, and it costs throughput. An unlocked buffer was rejected again: it gives up the
 bound on a socket's memory. `tests/known_bugs/scripts/gateway_pause_leaves_tcp_clients_in_backoff.py` shows the stall with the kernel's default.
+
+## A limit, and a deterministic test
+
+The drop needs only a socket with a memory limit and a process that does not run. A higher limit would delay it, at the cost of the bound on the gateway's
+kernel memory. So it is a limit of P5. The script timed the recovery, and failed its control case, a paused holder, on a loaded machine. It now reads each
+client's `TCP_INFO` while the gateway is stopped. Each cell counts, of 100 clients on loopback, those in backoff, at a load average of 80 to 200.
+
+| each client writes | with `tcp_shrink_window` | without | result |
+|---|---|---|---|
+| As fast as it can | 0 to 40 in 51 runs, and 0 in 26 of them | 40 to 87 in 19 runs | The ranges touch. |
+| After the acknowledgement of its last write, median 1,800 bytes | 0 in 3 runs | 0 in 3 runs | No symptom. |
+| The same, median 545 bytes | 0 in 25 runs | 3 to 5 in 13 runs | Chosen. The first column is the regression test of the setting. |
+
+We had believed that the setting leaves only a few clients in backoff. It does not protect a burst, presumably because that is sent before the smaller
+window arrives. Those clients were still in backoff 1.2 s after the pause.

@@ -1,37 +1,41 @@
-"""Busy TCP clients must get all replies within 2 s of the end of their gateway's pause."""
+"""A paused gateway's kernel must accept the segments that its receive windows have allowed.
+
+A client whose segment is dropped waits for its retransmission timer, also after the pause. The control
+case has the value of deploy/sysctl.conf, and the other case the kernel's default. Both count the clients
+in backoff while the gateway is stopped, so no result depends on how fast a process runs.
+"""
 
 import contextlib
 import os
 import random
+import re
 import selectors
 import signal
 import socket
 import sys
 import time
+from pathlib import Path
 
-from support import BASE_PORT, LedgerClient, report_result, run_dev_cluster
+from support import BASE_PORT, LedgerClient, report_result, run_lab
+
+from cluster import REPOSITORY_ROOT
 
 CLIENT_COUNT = 100
 WARMUP_ROUND_COUNT = 100
 ROUND_COUNT = 400
-ROUND_INTERVAL_S = 0.005
 MAX_LINE_BYTES = 20_000
-# A segment that is dropped in the first 2 s is retransmitted by about 9 s, and next after 12.6 s.
-PAUSE_DURATION_S = 9.5
-RECOVERY_LIMIT_S = 2
-REPLY_TIMEOUT_S = 30
+REPLY_TIMEOUT_S = 120
+SETTING_PATH = Path("/proc/sys/net/ipv4/tcp_shrink_window")
 
 
 class BusyClient:
     """Sends lines of mixed lengths, and counts the ledger's replies."""
 
-    def __init__(self, cluster):
-        ledger_client = LedgerClient(
-            socket.create_connection((cluster.gateways[0].public_ip, BASE_PORT), 5)
-        )
+    def __init__(self, address):
+        ledger_client = LedgerClient(socket.create_connection(address, REPLY_TIMEOUT_S))
         assert ledger_client.verify_request(), ledger_client.error
         ledger_client.reader.close()
-        self.socket, self.holder_pid = ledger_client.connection, ledger_client.pid
+        self.socket = ledger_client.connection
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket.setblocking(False)
         self.unsent_bytes, self.unanswered_count = bytearray(), 0
@@ -51,9 +55,10 @@ class BusyClient:
         self.unanswered_count -= data.count(b"\n")
 
     def is_in_backoff(self):
-        """Returns whether `tcpi_backoff` and `tcpi_unacked` show a dropped segment."""
+        """Returns None until all segments are acknowledged, or one has been retransmitted twice."""
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
-        return info[4] > 0 and int.from_bytes(info[24:28], sys.byteorder) > 0
+        backoff, unacknowledged_count = info[4], int.from_bytes(info[24:28], sys.byteorder)
+        return False if unacknowledged_count == 0 else True if backoff >= 2 else None
 
 
 def send_round(clients, generator):
@@ -62,68 +67,61 @@ def send_round(clients, generator):
         client.send_line(min(MAX_LINE_BYTES, int(generator.lognormvariate(6.3, 1.2))))
 
 
-def measure_recovery_times(clients):
-    """Returns the seconds until each client had all replies, at most REPLY_TIMEOUT_S."""
-    start_time, recovery_times = time.monotonic(), {}
+def read_all_replies(clients):
     with selectors.DefaultSelector() as selector:
         for client in clients:
             selector.register(client.socket, selectors.EVENT_READ, client)
-        while (
-            len(recovery_times) < len(clients) and time.monotonic() < start_time + REPLY_TIMEOUT_S
-        ):
+        while any(client.unanswered_count for client in clients):
             for client in clients:
                 if client.unsent_bytes:
                     client.flush_output()
-            for key, _ in selector.select(0.01):
+            events = selector.select(REPLY_TIMEOUT_S)
+            assert events, f"no reply within {REPLY_TIMEOUT_S} s"
+            for key, _ in events:
                 key.data.read_replies()
-                if key.data.unanswered_count == 0:
-                    recovery_times[key.data] = time.monotonic() - start_time
-    return [recovery_times.get(client, REPLY_TIMEOUT_S) for client in clients]
 
 
-def run_pause(cluster, is_gateway_paused):
-    """Pauses the gateway or the holder. Returns the number of late clients, and a summary."""
-    generator = random.Random(3)
-    clients = [BusyClient(cluster) for _ in range(CLIENT_COUNT)]
+def wait_for_backoff_flags(clients):
+    deadline = time.monotonic() + REPLY_TIMEOUT_S
+    while None in (flags := [client.is_in_backoff() for client in clients]):
+        assert time.monotonic() < deadline, "a client has neither an acknowledgement nor a backoff"
+        time.sleep(0.005)
+    return flags
+
+
+def count_clients_in_backoff(lab, shrink_window):
+    """Pauses the gateway while its clients fill their sockets. Each must get all replies afterwards."""
+    gateway, generator = lab.gateways[0], random.Random(3)
+    # The clients use the gateway's loopback device, whose large MTU causes the most drops.
+    with lab.enter_namespace(gateway.name):
+        SETTING_PATH.write_text(shrink_window)
+        clients = [BusyClient((gateway.public_ip, BASE_PORT)) for _ in range(CLIENT_COUNT)]
     for _ in range(WARMUP_ROUND_COUNT):
         send_round(clients, generator)
-        assert max(measure_recovery_times(clients)) < RECOVERY_LIMIT_S, (
-            "a client was late before the pause"
-        )
-    pid = cluster.gateways[0].pid if is_gateway_paused else clients[0].holder_pid
-    os.kill(pid, signal.SIGSTOP)
+        read_all_replies(clients)
+    os.kill(gateway.pid, signal.SIGSTOP)
     try:
-        start_time = time.monotonic()
-        for round_index in range(ROUND_COUNT):
-            time.sleep(max(0, start_time + round_index * ROUND_INTERVAL_S - time.monotonic()))
+        for _ in range(ROUND_COUNT):
             send_round(clients, generator)
-        time.sleep(max(0, start_time + PAUSE_DURATION_S - time.monotonic()))
-        backoff_flags = [client.is_in_backoff() for client in clients]
+            # Otherwise the timing of delayed acknowledgements would decide which window a client knows.
+            flags = wait_for_backoff_flags(clients)
     finally:
-        os.kill(pid, signal.SIGCONT)
-    recovery_times = measure_recovery_times(clients)
+        os.kill(gateway.pid, signal.SIGCONT)
+    read_all_replies(clients)
     for client in clients:
         client.socket.close()
-    late_flags = [
-        flag
-        for flag, duration_s in zip(backoff_flags, recovery_times, strict=True)
-        if duration_s > RECOVERY_LIMIT_S
-    ]
-    return len(late_flags), (
-        f"{len(late_flags)} of {CLIENT_COUNT} clients were late, {sum(late_flags)} of them among the "
-        f"{sum(backoff_flags)} in retransmission backoff; the slowest took {max(recovery_times):.1f} s"
-    )
+    return sum(flags)
 
 
-with run_dev_cluster(
-    "--control-nodes", "1", "--gateways", "1", "--hosts", "1", "--set", "gateway.worker_count=2"
-) as cluster:
-    cluster.create_ledger("ledger", f"tcp://0.0.0.0:{BASE_PORT}")
-    late_count, summary = run_pause(cluster, is_gateway_paused=False)
-    print(f"control case, a paused holder: {summary}")
-    assert late_count == 0, "control case: a client was late after the holder's pause"
-    late_count, summary = run_pause(cluster, is_gateway_paused=True)
+settings = (REPOSITORY_ROOT / "deploy/sysctl.conf").read_text()
+deployed_value = re.search(r"^-?net\.ipv4\.tcp_shrink_window = (\d)$", settings, re.MULTILINE)[1]
+with run_lab("--control-nodes=1", "--gateways=1", "--hosts=1") as lab:
+    lab.create_ledger("ledger", f"tcp://0.0.0.0:{BASE_PORT}")
+    backoff_count = count_clients_in_backoff(lab, deployed_value)
+    print(f"control case, with deploy/sysctl.conf: {backoff_count} clients in backoff")
+    assert backoff_count == 0, "control case: a client is in backoff"
+    backoff_count = count_clients_in_backoff(lab, "0")
 report_result(
-    late_count == 0,
-    f"expected all replies within {RECOVERY_LIMIT_S} s of the gateway's pause; {summary}",
+    backoff_count == 0,
+    f"expected none of {CLIENT_COUNT} clients in backoff; observed {backoff_count=}",
 )
