@@ -10,7 +10,7 @@ from gateway_evacuation import EvacuationLab
 
 HELPER_UNIT = Path(__file__).parents[1] / "deploy/systemd/splice-network-helper.service"
 UNPRIVILEGED_ID = 65534
-CAP_NET_ADMIN, CAP_BPF = 12, 39
+CAP_NET_BIND_SERVICE, CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF = 10, 12, 13, 39
 # Runs in a mount namespace of its own. The user may have no access to the parents of the binary and
 # the data directory, so they are mounted again. udev makes /dev/net/tun writable for everyone.
 UNIT_SCRIPT = """
@@ -43,4 +43,5 @@ def restart_helper_without_root(machines: EvacuationLab, gateway: Node) -> None:
     machines.start_helper(gateway, ["unshare", "--mount", "sh", "-ec", UNIT_SCRIPT, "", *arguments])
     status = Path(f"/proc/{gateway.helper_pid}/status").read_text()
     assert f"Uid:\t{UNPRIVILEGED_ID}\t" in status
-    assert f"CapEff:\t{1 << CAP_NET_ADMIN | 1 << CAP_BPF:016x}" in status
+    mask = sum(1 << bit for bit in [CAP_NET_BIND_SERVICE, CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF])
+    assert f"CapEff:\t{mask:016x}" in status

@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import Node, wait_until
-from gateway_evacuation import EvacuationLab, run_evacuation_lab
+from cluster import LEDGER_COMMAND, Node, wait_until
+from gateway_evacuation import EvacuationLab, run_evacuation_lab, wrap_command
+from ledger_clients import Ledger
 from network_helper import restart_helper_without_root
 from test_gateway_evacuation import connect_client, exchange_line, expect_refusal
 
@@ -165,10 +166,49 @@ def test_half_closed_connection_passes_a_stateful_firewall(tmp_path: Path) -> No
         assert last_line == b"end 1"
 
 
+def test_helper_does_not_start_without_the_bind_capability(tmp_path: Path) -> None:
+    with run_evacuation_lab(tmp_path, "--hosts=1") as machines:
+        gateway = machines.lab.gateways[0]
+        machines.kill_helper(gateway)
+        command = wrap_command(gateway, ["setpriv", "--bounding-set=-all,+net_admin,+bpf"])
+        result = subprocess.run(
+            [*command, "--network-helper"], capture_output=True, text=True, timeout=60, check=False
+        )
+        assert result.returncode == 1
+        assert "needs CAP_NET_BIND_SERVICE" in result.stderr
+
+
+def test_evacuated_gateway_is_a_spare_and_no_problem(tmp_path: Path) -> None:
+    def list_gateway_problems() -> list[tuple[str, str]]:
+        problems = lab.run_json("status")["problems"]
+        return [(it["kind"], it["severity"]) for it in problems if it["subject"] == source.name]
+
+    with run_evacuation_lab(tmp_path, "--hosts=1") as machines:
+        lab, (source, target) = machines.lab, machines.lab.gateways
+        lab.run_command("gateway", "evacuate", source.name)
+        wait_until(lambda: machines.get_advertised_ips(source) == [], "the source's heartbeat")
+        wait_until(
+            lambda: source.public_ip in (machines.get_advertised_ips(target) or []),
+            "the target's heartbeat",
+        )
+        wait_until(lambda: list_gateway_problems() == [], "a status without the spare")
+        rows = [line.split() for line in lab.run_command("gateway", "list").stdout.splitlines()]
+        assert [row[0] for row in rows if source.public_ip in row] == [target.name]
+
+        source.kill()
+        wait_until(lambda: list_gateway_problems() == [("gateway_silent", "warning")], "silence")
+        # No client can reach the group once its last gateway with an address is silent too.
+        target.kill()
+        wait_until(lambda: list_gateway_problems() == [("gateway_silent", "critical")], "an outage")
+
+
 def test_connection_returns_through_a_firewall_with_the_privileges_of_the_shipped_unit(
     tmp_path: Path,
 ) -> None:
-    """The first machine's conntrack still has the connection's old sequence numbers."""
+    """The first machine's conntrack still has the connection's old sequence numbers.
+
+    The port is below 1024, so an import needs CAP_NET_BIND_SERVICE.
+    """
     # The test sets the router's route, as a routing daemon would.
     script = "if [ $1 = add ]; then ip address replace $2 dev lo; else ip a flush dev lo to $2; fi"
     option = f"--set=gateway.evacuation.address_hook={json.dumps(['sh', '-c', script, 'hook'])}"
@@ -190,7 +230,9 @@ def test_connection_returns_through_a_firewall_with_the_privileges_of_the_shippe
             add_stateful_firewall(machines, gateway)
             restart_helper_without_root(machines, gateway)
         ip, request = first.public_ip, b"x" * 10_000
-        client, checker = connect_client(machines.create_ledgers(1)[0], ip)
+        listen_option = "--listen=tcp://0.0.0.0:443"
+        lab.run_command("service", "create", "ledger", listen_option, "--", *LEDGER_COMMAND)
+        client, checker = connect_client(Ledger("ledger", {"tcp": 443}, lab.ca_file), ip)
         with client, client.makefile("rb") as replies:
             for source, target in [(first, second), (second, first)]:
                 evacuate_gateway(source, target)

@@ -49,7 +49,7 @@ enum Command {
         /// Take the listeners and connections over from the process that runs with the same data directory.
         #[arg(long, requires = "config")]
         upgrade: bool,
-        /// Run the gateway's network helper, which evacuations need. It needs CAP_NET_ADMIN and CAP_BPF.
+        /// Run the gateway's network helper, which evacuations need. It needs CAP_NET_ADMIN, CAP_BPF and CAP_NET_BIND_SERVICE.
         #[arg(long, requires = "config", conflicts_with_all = ["upgrade", "check"])]
         network_helper: bool,
     },

@@ -103,9 +103,12 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
         "BUFFER BUDGET",
         "RELEASE",
         "ZONE",
+        "PUBLIC IPS",
     ];
     let rows = gateways.iter().map(|gateway| {
         let load = gateway.load.as_ref();
+        let public_ips = load.iter().flat_map(|load| &load.profile.public_ips);
+        let public_ips = Vec::from_iter(public_ips.map(ToString::to_string));
         let budget = load.map(|load| (load.budget_used_bytes, load.budget_limit_bytes));
         [
             gateway.name.clone(),
@@ -121,6 +124,7 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
             ),
             format_optional(load.and_then(|load| load.release)),
             format_optional(gateway.failure_domain.as_ref()),
+            format_optional((!public_ips.is_empty()).then(|| public_ips.join(" "))),
         ]
     });
     format_table(header, rows)

@@ -20,9 +20,10 @@ pub(super) fn build_profile(config: &Config, is_refusing_clients: bool) -> Gatew
     let ips = if advertised_ips.is_empty() { public_ips } else { advertised_ips };
     let current_ips = config.evacuation.as_ref().map(|options| options.list_public_ips(ips));
     // An evacuated gateway has no address at which a client could reach it.
-    let is_refusing_clients =
-        is_refusing_clients || current_ips.as_ref().is_some_and(Vec::is_empty);
+    // Without `public_networks`, an empty `public_ips` still means every address.
+    let can_lose_ips = config.evacuation.as_ref().is_some_and(|it| !it.public_networks.is_empty());
     let ips = current_ips.as_ref().unwrap_or(ips);
+    let is_refusing_clients = is_refusing_clients || (can_lose_ips && ips.is_empty());
     GatewayProfile {
         public_ips: ips
             .iter()

@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ipnet::IpNet;
+use rustix::thread::{CapabilitySet, capabilities};
 use serde_bytes::ByteBuf;
 use socket2::Socket;
 use splice_net_admin::{FenceTable, Flow, PendingAddresses, Steering, tcp, tcp::SocketRecord};
@@ -62,6 +63,7 @@ pub(crate) async fn run_helper(config: &Config) -> Result<()> {
     let mut helper = Helper { options, session: None, shared_steering: None };
     // A missing capability or kernel feature ends the process here.
     drop(helper.attach_steering(&[])?);
+    check_bind_capability()?;
     let (listener, _lock) = bind_listener(&config.data_directory)?;
     tracing::info!(options.interface, "the network helper is ready");
     loop {
@@ -70,6 +72,16 @@ pub(crate) async fn run_helper(config: &Config) -> Result<()> {
             tracing::warn!(error = format!("{error:#}"), "cannot answer the gateway");
         }
     }
+}
+
+/// An import binds the connection's public port. Without the capability, an evacuation would stop
+/// at the first client of a port below 1024, when it can no longer be cancelled.
+fn check_bind_capability() -> Result<()> {
+    ensure!(
+        capabilities(None)?.effective.contains(CapabilitySet::NET_BIND_SERVICE),
+        "the network helper needs CAP_NET_BIND_SERVICE, to import connections of ports below 1024"
+    );
+    Ok(())
 }
 
 /// Only root and the owner of `directory` can connect.

@@ -42,7 +42,9 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     let mut list = ProblemList::default();
     list.check_members(&status.members);
     list.check_zones(status, observation);
-    status.gateways.iter().for_each(|gateway| list.check_gateway(gateway, map));
+    for gateway in &status.gateways {
+        list.check_gateway(gateway, addressing::is_spare_gateway(gateway, &status.gateways), map);
+    }
     list.check_groups(&status.gateways, map);
     list.check_movable_ips(&status.gateways);
     list.check_shared_routes(&status.gateways);
@@ -128,19 +130,24 @@ impl ProblemList {
         self.add_problem(Warning, ProblemKind::NodeUnconfirmed, name, message);
     }
 
-    fn check_gateway(&mut self, gateway: &Gateway, map: &RouteMap) {
+    fn check_gateway(&mut self, gateway: &Gateway, is_spare: bool, map: &RouteMap) {
         let name = &gateway.name;
         if !gateway.is_live {
             let (severity, state) = match gateway.is_draining {
                 true => (Warning, "drained and silent"),
+                false if is_spare => (Warning, "a spare and silent"),
                 false => (Critical, "silent"),
             };
             let message = format!("gateway {name} is {state}");
             return self.add_problem(severity, ProblemKind::GatewaySilent, name, message);
         }
         let Some(load) = &gateway.load else { return self.add_unconfirmed_node("gateway", name) };
-        if load.profile.is_refusing_clients && !gateway.is_draining {
-            let message = format!("gateway {name} is shutting down, or has no free descriptor");
+        if load.profile.is_refusing_clients && !gateway.is_draining && !is_spare {
+            let causes = match load.addressing.is_some() && load.profile.public_ips.is_empty() {
+                true => "has no public address, is shutting down",
+                false => "is shutting down",
+            };
+            let message = format!("gateway {name} {causes}, or has no free descriptor");
             self.add_problem(Warning, ProblemKind::GatewayRefusingClients, name, message);
         }
         let find_service = |id| map.services.get(id).filter(|service| !service.is_deleted);

@@ -47,6 +47,19 @@ impl ProblemList {
     }
 }
 
+/// Whether `gateway` has no address at which clients could reach it, as after an evacuation, while
+/// another live gateway of its group has one. It is then the next evacuation's target.
+pub(super) fn is_spare_gateway(gateway: &Gateway, gateways: &[Gateway]) -> bool {
+    let has_no_address = |gateway: &Gateway| {
+        let load = gateway.load.as_ref()?;
+        let addressing = load.addressing.as_ref();
+        let has_only_own_ips = addressing.is_some_and(|it| it.shared_networks.is_empty());
+        Some(has_only_own_ips && load.profile.public_ips.is_empty())
+    };
+    let mut live_peers = gateways.iter().filter(|it| it.is_live && it.group == gateway.group);
+    has_no_address(gateway) == Some(true) && live_peers.any(|it| has_no_address(it) == Some(false))
+}
+
 /// Yields the live gateways that have an `[evacuation]` table.
 fn iter_addressings(gateways: &[Gateway]) -> impl Iterator<Item = (&Gateway, &GatewayAddressing)> {
     let live_gateways = gateways.iter().filter(|gateway| gateway.is_live);
