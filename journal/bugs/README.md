@@ -479,3 +479,5 @@
 - [Behind ECMP, an uncordon left outbound connections off, and a predecessor reset moved QUIC clients](shared-address-evacuation-leftovers.md)
 - [Another process's descriptors in flight killed a forwarded server](descriptors-in-flight.md)
 - [The agent read an instance's launch file without a limit](unbounded-launch-file.md)
+- [With the shipped unit, an evacuation stopped at the first client of port 443](shipped-helper-cannot-import-low-ports.md)
+- [`status` said that a spare gateway was shutting down](spare-gateway-is-listed-as-problem.md)
