@@ -140,6 +140,19 @@ test("an acknowledgement that the client awaits completes", async (context) => {
   assert.equal(await socket.emitWithAck("timer"), "timer");
 });
 
+test("an aborted rollout keeps a client that awaits an acknowledgement", async () => {
+  const tester = await startTester((io) => {
+    io.on("connection", (socket) => {
+      socket.on("wait", (acknowledge) => socket.once("release", () => acknowledge("released")));
+    });
+  });
+  const client = await joinNamespace(tester);
+  await tester.sendMessage(client, '421["wait"]');
+  assert.match(`${tester.refusals}`, /that the client awaits/);
+  await tester.sendMessage(client, '42["release"]');
+  assert.equal(client.takeMessages().at(-1), '431["released"]');
+});
+
 test("an acknowledgement that the server awaits refuses moves until it arrives", async () => {
   const tester = await startTester((io) => {
     io.on("connection", (socket) => {
