@@ -25,7 +25,6 @@ use crate::admission::check_source_share;
 const FINGERPRINT_BITS: u32 = 22;
 
 /// What an entry of the flow table stands for.
-#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum FlowKind {
     /// Its service has the public address.
     Current,

@@ -12,7 +12,7 @@ use splice_proto::id::ServiceId;
 use super::{
     DropReason, FlowPath, FlowTable,
     flow::{Flow, ReturnPath, Session},
-    former::FlowKind,
+    former::{FlowKind, Summary},
 };
 use crate::{ClientKey, Lease, StreamKey};
 
@@ -23,10 +23,18 @@ pub struct FlowState {
     service_id: ServiceId,
     age: Duration,
     idle_time: Duration,
-    return_path: ReturnPath,
+    return_path: PathState,
     byte_counts: [u64; 2],
     queued_datagrams: Vec<ByteBuf>,
-    kind: FlowKind,
+}
+
+/// A flow's kind and return path. The first two variants are the [`ReturnPath`] of a current flow.
+#[derive(Serialize, Deserialize)]
+enum PathState {
+    Unconfirmed { reply_allowance: u32, has_reply: bool },
+    Confirmed,
+    Former(ReturnPath),
+    Summary(Box<Summary>),
 }
 
 impl<L: Copy> FlowTable<L> {
@@ -54,12 +62,17 @@ impl<L: Copy> FlowTable<L> {
     ) {
         let times = [state.age, state.idle_time].map(|it| now.checked_sub(it).unwrap_or(now));
         let is_full = self.resources.count_former_flows() >= self.resources.options.max_flows;
-        let kind = match state.kind {
+        let (kind, return_path) = match state.return_path {
+            PathState::Unconfirmed { reply_allowance, has_reply } => {
+                (FlowKind::Current, ReturnPath::Unconfirmed { reply_allowance, has_reply })
+            }
+            PathState::Confirmed => (FlowKind::Current, ReturnPath::Confirmed),
             // `end_unlisted_flows` then adds it to a summary.
-            FlowKind::Former if is_full => FlowKind::Current,
-            kind => kind,
+            PathState::Former(return_path) if is_full => (FlowKind::Current, return_path),
+            PathState::Former(return_path) => (FlowKind::Former, return_path),
+            PathState::Summary(summary) => (FlowKind::Summary(summary), ReturnPath::Confirmed),
         };
-        let key = self.insert_flow(state.path, state.service_id, kind, state.return_path, times);
+        let key = self.insert_flow(state.path, state.service_id, kind, return_path, times);
         let Some((client, stream, lease)) = client else { return self.report_flow(key, now) };
         let permit = self.resources.admission.inherit_flow(state.path.client_address.ip(), now);
         let mut session = Session::new(client, stream, lease, permit);
@@ -82,9 +95,15 @@ pub(super) fn export_state(flow: &Flow, now: Instant) -> FlowState {
         service_id: flow.service_id,
         age: now - flow.start_time,
         idle_time: now - flow.input_time,
-        return_path: flow.return_path,
+        return_path: match (&flow.kind, flow.return_path) {
+            (FlowKind::Current, ReturnPath::Unconfirmed { reply_allowance, has_reply }) => {
+                PathState::Unconfirmed { reply_allowance, has_reply }
+            }
+            (FlowKind::Current, ReturnPath::Confirmed) => PathState::Confirmed,
+            (FlowKind::Former, return_path) => PathState::Former(return_path),
+            (FlowKind::Summary(summary), _) => PathState::Summary(summary.clone()),
+        },
         byte_counts: flow.session.as_ref().map_or([0; 2], |session| session.byte_counts),
         queued_datagrams: queue.map(|data| ByteBuf::from(&data[..])).collect(),
-        kind: flow.kind.clone(),
     }
 }
