@@ -44,6 +44,14 @@ pub(super) struct Http3Filter {
     directory: Arc<Directory>,
     destination: Destination,
     service_id: ServiceId,
+    streams: StreamState,
+    reservation: Reservation,
+    max_heads_len: usize,
+}
+
+/// What a filter has read from its connection's streams. A transfer copies it in this layout.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct StreamState {
     /// Either side has sent SETTINGS.
     is_http3: bool,
     /// `None` once it has exceeded its limit, after which every request is rejected.
@@ -58,8 +66,6 @@ pub(super) struct Http3Filter {
     /// The ends that were read with an accepted head.
     accepted_ends: BTreeMap<StreamId, InputEnd>,
     early_heads: BTreeMap<StreamId, EarlyHead>,
-    reservation: Reservation,
-    max_heads_len: usize,
 }
 
 /// The incomplete head of a stream that was accepted before SETTINGS.
@@ -116,15 +122,10 @@ impl Http3Filter {
             directory: resources.directory.clone(),
             destination,
             service_id,
-            is_http3: false,
-            decoder: Some(AuthorityDecoder::default()),
-            has_new_entries: false,
-            prefixes: BTreeMap::new(),
-            unchecked_heads: BTreeMap::new(),
-            accepted_heads: BTreeMap::new(),
-            accepted_ids: VecDeque::new(),
-            accepted_ends: BTreeMap::new(),
-            early_heads: BTreeMap::new(),
+            streams: StreamState {
+                decoder: Some(AuthorityDecoder::default()),
+                ..StreamState::default()
+            },
             reservation: resources.buffer_pool.create_reservation(),
             max_heads_len: MAX_HEAD_LEN.max(resources.buffer_pool.limit() / 4),
         }
@@ -134,32 +135,34 @@ impl Http3Filter {
     pub(super) fn withhold_stream(&mut self, quic: &mut Connection, id: StreamId) -> bool {
         // A request may arrive before SETTINGS, because QUIC does not order streams.
         if id.dir() == Dir::Bi {
-            self.unchecked_heads.insert(id, Vec::new());
+            self.streams.unchecked_heads.insert(id, Vec::new());
         }
         self.check_stream(quic, id)
     }
 
     pub(super) fn poll_accepted(&mut self, quic: &mut Connection) -> Option<StreamId> {
-        if mem::take(&mut self.has_new_entries) {
-            for id in Vec::from_iter(self.unchecked_heads.keys().copied()) {
+        if mem::take(&mut self.streams.has_new_entries) {
+            for id in Vec::from_iter(self.streams.unchecked_heads.keys().copied()) {
                 self.check_stream(quic, id);
             }
         }
-        self.accepted_ids.pop_front()
+        self.streams.accepted_ids.pop_front()
     }
 
     /// Reads the head of a withheld stream, and decides if it can. Returns false for other streams.
     pub(super) fn check_stream(&mut self, quic: &mut Connection, id: StreamId) -> bool {
-        let Some(mut head) = self.unchecked_heads.remove(&id) else { return false };
+        let Some(mut head) = self.streams.unchecked_heads.remove(&id) else { return false };
         let is_misdirected = loop {
-            let is_waiting = match (parse_head(&head), &self.decoder) {
+            let is_waiting = match (parse_head(&head), &self.streams.decoder) {
                 (Head::Other, _) => break Some(false),
-                (_, None) if self.is_http3 => break None,
+                (_, None) if self.streams.is_http3 => break None,
                 (Head::Request(section), _) => match self.is_misdirected(section) {
                     None => true,
                     is_misdirected => break is_misdirected,
                 },
-                (Head::Incomplete(missing_len), _) if !self.is_http3 && missing_len > BASE_LEN => {
+                (Head::Incomplete(missing_len), _)
+                    if !self.streams.is_http3 && missing_len > BASE_LEN =>
+                {
                     true
                 }
                 (Head::Incomplete(missing_len), _) => {
@@ -170,8 +173,8 @@ impl Http3Filter {
                             && self.reserve_bytes(data.len());
                         head.extend(data.iter().filter(|_| has_space));
                     });
-                    if let Some(end) = end.filter(|_| has_space && !self.is_http3) {
-                        self.accepted_ends.insert(id, end);
+                    if let Some(end) = end.filter(|_| has_space && !self.streams.is_http3) {
+                        self.streams.accepted_ends.insert(id, end);
                         break Some(false);
                     }
                     if end.is_some() || !has_space {
@@ -181,17 +184,17 @@ impl Http3Filter {
                 }
             };
             if is_waiting {
-                if !self.is_http3 {
-                    self.early_heads.insert(id, EarlyHead::default());
+                if !self.streams.is_http3 {
+                    self.streams.early_heads.insert(id, EarlyHead::default());
                     break self.check_early_input(id, &head).then_some(false);
                 }
-                self.unchecked_heads.insert(id, head);
+                self.streams.unchecked_heads.insert(id, head);
                 return true;
             }
         };
         if is_misdirected == Some(false) {
-            self.accepted_heads.insert(id, head);
-            self.accepted_ids.push_back(id);
+            self.streams.accepted_heads.insert(id, head);
+            self.streams.accepted_ids.push_back(id);
         } else {
             self.reservation.shrink(head.len());
             refuse_stream(quic, id, is_misdirected.is_some());
@@ -201,9 +204,9 @@ impl Http3Filter {
 
     /// Returns at most `limit` of the bytes that precede the stream's input in quinn.
     pub(super) fn take_head(&mut self, id: StreamId, limit: usize) -> Option<Vec<u8>> {
-        let mut head = self.accepted_heads.remove(&id)?;
+        let mut head = self.streams.accepted_heads.remove(&id)?;
         if head.len() > limit {
-            self.accepted_heads.insert(id, head.split_off(limit));
+            self.streams.accepted_heads.insert(id, head.split_off(limit));
         }
         self.reservation.shrink(head.len());
         Some(head)
@@ -212,21 +215,21 @@ impl Http3Filter {
     /// Follows the input of an accepted stream until its head is complete. Returns false if `data`
     /// must not reach the service.
     pub(super) fn check_early_input(&mut self, id: StreamId, data: &[u8]) -> bool {
-        let Some(mut head) = self.early_heads.remove(&id) else { return true };
+        let Some(mut head) = self.streams.early_heads.remove(&id) else { return true };
         self.reservation.shrink(head.frame.len());
         head.push_bytes(data);
         match parse_head(&head.frame) {
             Head::Other => true,
-            _ if !self.is_http3 && head.has_insert_count() => true,
+            _ if !self.streams.is_http3 && head.has_insert_count() => true,
             Head::Request(section) => match self.is_misdirected(section) {
                 Some(is_misdirected) => !is_misdirected,
-                None => !self.is_http3 && self.decoder.is_some(),
+                None => !self.streams.is_http3 && self.streams.decoder.is_some(),
             },
             Head::Incomplete(_) => {
                 let len = head.frame.len();
                 let has_space = len <= MAX_HEAD_LEN && self.reserve_bytes(len);
                 if has_space {
-                    self.early_heads.insert(id, head);
+                    self.streams.early_heads.insert(id, head);
                 }
                 has_space
             }
@@ -235,18 +238,19 @@ impl Http3Filter {
 
     /// Returns the end of a stream's input, if quinn has already reported it.
     pub(super) fn take_end(&mut self, id: StreamId) -> Option<InputEnd> {
-        self.accepted_ends.remove(&id)
+        self.streams.accepted_ends.remove(&id)
     }
 
     /// Forgets a stream whose input has ended.
     pub(super) fn remove_stream(&mut self, id: StreamId) {
         self.take_head(id, usize::MAX);
         self.take_end(id);
-        self.reservation.shrink(self.early_heads.remove(&id).map_or(0, |head| head.frame.len()));
+        self.reservation
+            .shrink(self.streams.early_heads.remove(&id).map_or(0, |head| head.frame.len()));
     }
 
     pub(super) fn has_head(&self, id: StreamId) -> bool {
-        self.accepted_heads.contains_key(&id)
+        self.streams.accepted_heads.contains_key(&id)
     }
 
     /// Follows the next bytes of a stream, from either side.
@@ -254,17 +258,17 @@ impl Http3Filter {
         if id.dir() == Dir::Bi || id.index() >= OBSERVED_STREAM_COUNT || data.is_empty() {
             return;
         }
-        let prefix = self.prefixes.entry(id).or_default();
+        let prefix = self.streams.prefixes.entry(id).or_default();
         let instructions = &data[usize::from(prefix.is_empty())..];
         prefix.extend(data.iter().take(MAX_SETTINGS_LEN - prefix.len()));
-        match (id.initiator().is_client(), &prefix[..], &mut self.decoder) {
-            (true, [CONTROL_STREAM, SETTINGS_FRAME, ..], _) => self.is_http3 = true,
+        match (id.initiator().is_client(), &prefix[..], &mut self.streams.decoder) {
+            (true, [CONTROL_STREAM, SETTINGS_FRAME, ..], _) => self.streams.is_http3 = true,
             (true, [ENCODER_STREAM, ..], decoder) => {
                 decoder.take_if(|it| !it.push_instructions(instructions, BASE_LEN));
-                self.has_new_entries = true;
+                self.streams.has_new_entries = true;
             }
             (false, [CONTROL_STREAM, SETTINGS_FRAME, frame @ ..], Some(decoder)) => {
-                self.is_http3 = true;
+                self.streams.is_http3 = true;
                 decoder.max_table_capacity = find_table_capacity(frame).unwrap_or(0);
             }
             _ => {}
@@ -273,7 +277,7 @@ impl Http3Filter {
 
     /// Returns `None` if `section` is malformed, or needs entries that have not arrived.
     fn is_misdirected(&self, section: &[u8]) -> Option<bool> {
-        let authority = self.decoder.as_ref()?.decode_authority(section)?;
+        let authority = self.streams.decoder.as_ref()?.decode_authority(section)?;
         let authority = String::from_utf8_lossy(&authority);
         Some(self.directory.is_misdirected(&self.destination, self.service_id, &authority, ""))
     }
