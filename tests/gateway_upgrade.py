@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from cluster import COMMAND_TIMEOUT_S, Node
+from cluster import COMMAND_TIMEOUT_S, Cluster, Node, run_dev_cluster
 
 # The successor's third message is its commit.
 COMMIT_NUMBER = 3
@@ -62,6 +62,14 @@ class Upgrader:
             yield
         finally:
             path.write_text(text)
+
+
+def run_single_gateway_cluster(
+    directory: Path, *gateway_settings: str
+) -> contextlib.AbstractContextManager[Cluster]:
+    """Run a cluster with one gateway, whose `gateway_settings` each have the form KEY=VALUE."""
+    options = [f"--set=gateway.{it}" for it in ["reuse_port=false", *gateway_settings]]
+    return run_dev_cluster(directory / "cluster", "--gateways=1", "--control-nodes=1", *options)
 
 
 @contextlib.contextmanager

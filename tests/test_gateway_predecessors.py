@@ -10,23 +10,16 @@ from typing import Any
 
 import pytest
 
-from cluster import FIRST_PUBLIC_PORT, Cluster, run_dev_cluster, wait_until
-from gateway_upgrade import Upgrader
+from cluster import FIRST_PUBLIC_PORT, Cluster, wait_until
+from gateway_upgrade import Upgrader, run_single_gateway_cluster
 from ledger_clients import Ledger
 from node_maintenance import reload_node
 from test_gateway_upgrade_faults import open_client
 
-CLUSTER_OPTIONS = (
-    "--gateways=1",
-    "--control-nodes=1",
-    "--set=gateway.reuse_port=false",
-    "--set=gateway.quic.inherit_connections=false",
-)
-
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS) as running_cluster:
+    with run_single_gateway_cluster(tmp_path, "quic.inherit_connections=false") as running_cluster:
         yield running_cluster
 
 

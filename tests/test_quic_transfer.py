@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from aioquic.tls import CipherSuite
 
-from cluster import PREVIOUS_BINARY, Cluster, run_dev_cluster, wait_until
-from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault
+from cluster import PREVIOUS_BINARY, Cluster, wait_until
+from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault, run_single_gateway_cluster
 from ledger_clients import Ledger
 from quic_client import LedgerStream, QuicClient, run_clients_until
 from quic_load import CLIENT_TYPES, QUIC_SCHEMES, run_quic_load, start_handshake
@@ -18,19 +18,11 @@ from scripted_quic_client import create_scripted_service, start_observer, wait_f
 from test_gateway_upgrade import replace_process, wait_for_exit
 from test_link_sharing import stop_processes
 
-CLUSTER_OPTIONS = (
-    "--gateways=1",
-    "--control-nodes=1",
-    "--set=gateway.reuse_port=false",
-    "--set=gateway.worker_count=2",
-    "--set=gateway.timeouts.handshake_ms=120000",
-    "--set=gateway.timeouts.keepalive_ms=120000",
-)
-
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS) as running_cluster:
+    settings = ["worker_count=2", "timeouts.handshake_ms=120000", "timeouts.keepalive_ms=120000"]
+    with run_single_gateway_cluster(tmp_path, *settings) as running_cluster:
         yield running_cluster
 
 
