@@ -88,10 +88,11 @@ BUGS = [
     Bug(
         "use a stale service key",
         "splice-gateway-core/src/worker/mod.rs",
-        "keys.find(|&key| self.backends[key].class == class)",
+        "keys.filter(|&key| self.backends[key].class == class).min_by_key(get_rank)",
         """let stale_key = keys.clone().rfind(|&key| !self.backends.contains_key(key));
         let is_match = |backend: &Backend<L>| backend.class == class;
-        keys.find(|&key| self.backends.get(key).is_some_and(is_match)).or(stale_key)""",
+        let keys = keys.filter(|&key| self.backends.get(key).is_some_and(is_match));
+        keys.min_by_key(get_rank).or(stale_key)""",
         "P2",
     ),
     Bug(

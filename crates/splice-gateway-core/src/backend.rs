@@ -17,6 +17,7 @@ use splice_proto::{
 };
 
 use crate::{
+    admission::Counter,
     close::BackendStatus,
     key::{ClientKey, LinkKey},
     service::Service,
@@ -30,6 +31,9 @@ const MIN_QUIET_DURATION: Duration = Duration::from_millis(100);
 /// The holder's input is reported to the control thread at most this often.
 const INPUT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_DELAYED_LEN: u64 = 4 << 10;
+/// An upgrade or evacuation stalls a tunnel's QUIC clients together, and the workers that convert
+/// them. So further clients get another tunnel. See `journal/quic-transfer.md`.
+pub(crate) const MAX_QUIC_CLIENTS_PER_TUNNEL: usize = 256;
 
 /// The clients that one backend carries. Those of different classes share no tunnel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,6 +64,8 @@ pub(crate) struct Backend<L> {
     pub(crate) links: Vec<(LinkId, LinkKey)>,
     /// The instance that sent the latest input supports shared links.
     pub(crate) can_share_link: bool,
+    /// Counts the clients that have a stream here, or have asked for one.
+    pub(crate) client_counter: Counter,
     /// Clients without a stream, oldest first.
     pub(crate) waiting_clients: VecDeque<ClientKey>,
     /// The HTTP clients whose `Open` frame may be unacknowledged, with the log position of its end.
@@ -146,6 +152,7 @@ impl<L: Copy> Backend<L> {
             reset_count: 0,
             links: Vec::new(),
             can_share_link: false,
+            client_counter: Counter::default(),
             waiting_clients: VecDeque::new(),
             unaccepted_requests: VecDeque::new(),
             input_end_position: 0,
@@ -323,6 +330,11 @@ impl<L: Copy> Backend<L> {
             time_since_move: (self.switch.filter(|&(epoch, _)| Some(epoch) == self.granted_epoch))
                 .map(|(_, time)| now - time),
         }
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.class == BackendClass::Quic
+            && self.client_counter.get_count() >= MAX_QUIC_CLIENTS_PER_TUNNEL
     }
 
     pub(crate) fn is_needed(&self) -> bool {

@@ -18,6 +18,7 @@ use splice_proto::{
 use super::WorkerCore;
 use crate::{
     action::{Action, ClientEvent, Observation},
+    admission::Permit,
     backend::BackendClass,
     bans::BanSet,
     close::{CloseReason, CloseRecord},
@@ -46,6 +47,8 @@ pub enum Linger {
 pub(super) struct Client<L> {
     pub(super) leg: L,
     pub(super) phase: Phase,
+    /// Its unit of its backend's `client_counter`.
+    pub(super) backend_permit: Option<Permit>,
     /// When the phase times out. An open client has one only while it lingers.
     pub(super) deadline: Option<Instant>,
     /// Calls of [`WorkerCore::extend_linger_timeout`] since the last progress.
@@ -92,6 +95,7 @@ impl<L: Copy> WorkerCore<L> {
         let key = self.clients.insert_with_key(|key| Client {
             leg: create_leg(key),
             phase: Phase::Handshaking,
+            backend_permit: None,
             deadline: None,
             linger_extension_count: 0,
             final_input_charge: None,
@@ -126,7 +130,9 @@ impl<L: Copy> WorkerCore<L> {
         let Some(service) = self.follow_service(service, class) else {
             return self.fail_client(key, AbortReason::ServiceDeleted.into());
         };
-        self.clients[key].phase = Phase::Waiting(service, info, stamp);
+        let client = &mut self.clients[key];
+        client.phase = Phase::Waiting(service, info, stamp);
+        client.backend_permit = Some(self.backends[service].client_counter.acquire_permit());
         self.set_client_timer(key, Some(self.settings.connect_timeout));
         self.backends[service].waiting_clients.push_back(key);
         self.open_waiting_clients(service);

@@ -229,6 +229,7 @@ impl<L: Copy> WorkerCore<L> {
         let key = self.clients.insert_with_key(|key| Client {
             leg: create_leg(key),
             phase,
+            backend_permit: Some(backend.client_counter.acquire_permit()),
             deadline: None,
             linger_extension_count: 0,
             final_input_charge: None,

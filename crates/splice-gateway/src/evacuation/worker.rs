@@ -191,7 +191,7 @@ impl Entry {
     }
 
     /// Checks a record from another machine, so that no error is left for after the commit.
-    pub(super) fn from_record(
+    pub(super) async fn from_record(
         record: Record,
         socket_count: usize,
         data_path: &DataPath,
@@ -216,7 +216,7 @@ impl Entry {
                 let state: quic::TunnelState =
                     postcard::from_bytes_exact(state).context("a QUIC tunnel is malformed")?;
                 connection_count = state.clients.len();
-                listeners = data_path.quic.check_clients(state.clients)?;
+                listeners = data_path.quic.check_clients(state.clients).await?;
                 Some(reserve_tunnel(state.backend)?)
             }
             Record::UdpFlows(_, state) => {

@@ -145,6 +145,8 @@ pub(crate) struct QuicDriver {
     retry_pacer: RetryPacer,
     attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
+    /// They are never served. Freeing them takes as long as their export, so it follows their stall.
+    exported_clients: Vec<Box<Entry>>,
     pause_recovery: PauseRecovery,
     /// Allocated by the first read.
     batch: Option<Box<ReceiveBatch>>,
@@ -200,6 +202,7 @@ impl QuicDriver {
             retry_pacer: RetryPacer::new(worker_share.div_ceil(BASE_RETRY_DIVISOR), Instant::now()),
             attempts: VecDeque::new(),
             clients: ClientTable::default(),
+            exported_clients: Vec::new(),
             pause_recovery: PauseRecovery::default(),
             batch: None,
             packet_pool: PacketPool::default(),
@@ -305,6 +308,7 @@ impl QuicDriver {
         if self.is_forwarding_socket_readable
             || self.has_unread_packets()
             || self.has_due_handshakes()
+            || !self.exported_clients.is_empty()
         {
             Some(now)
         } else {
@@ -323,6 +327,7 @@ impl QuicDriver {
     /// Sends the services' output, reads the sockets, and then runs the timers, which the
     /// acknowledgements just read may have cancelled.
     pub(crate) fn serve_clients(&mut self, core: &mut Core) {
+        self.free_exported_clients();
         self.serve_blocked_clients(core);
         self.serve_due_clients(core);
         self.read_sockets(core);
@@ -393,7 +398,11 @@ impl QuicDriver {
         let handle = ConnectionHandle(index);
         let serve_entry = |entry: &mut Entry| {
             let client = &mut entry.client;
-            entry.inherited_ids.take_if(|_| client.session.quic.replace_inherited_ids(self.now));
+            entry.inherited_ids.take_if(|_| {
+                entry.id_replacement_time.take_if(|time| *time <= self.now);
+                entry.id_replacement_time.is_none()
+                    && client.session.quic.replace_inherited_ids(self.now)
+            });
             while let Some(event) = client.session.quic.poll_endpoint_events() {
                 // The endpoint reuses the handle of a drained connection, so it learns of that last.
                 if !event.is_drained()
@@ -443,15 +452,14 @@ impl QuicDriver {
     }
 
     /// Sends the packets that are queued, and removes a client from the table and the endpoint.
-    /// Returns its listener.
-    fn remove_client(&mut self, index: usize) -> Option<Arc<Listener>> {
+    fn remove_client(&mut self, index: usize) -> Option<Box<Entry>> {
         self.send_queued_packets();
         let entry = self.clients.remove(index)?;
         if let (Some(offload), Some(port)) = (&entry.offload, &self.xdp_port) {
             offload.remove_flow(port);
         }
         self.endpoint.handle_event(ConnectionHandle(index), EndpointEvent::drained());
-        Some(entry.listener)
+        Some(entry)
     }
 
     /// Sends the endpoint's response, which is in `send_buffer`.

@@ -27,6 +27,8 @@ pub(super) struct Entry {
     pub(super) offload: Option<Offload>,
     /// Present from an import until the client has retired the IDs that it had then.
     pub(super) inherited_ids: Option<Box<InheritedIds>>,
+    /// An imported client gets its new IDs no earlier than this.
+    pub(super) id_replacement_time: Option<Instant>,
     is_due: bool,
     is_blocked: bool,
 }
@@ -38,6 +40,7 @@ impl Entry {
             listener,
             offload: None,
             inherited_ids: None,
+            id_replacement_time: None,
             is_due: false,
             is_blocked: false,
         }
@@ -146,7 +149,9 @@ impl ClientTable {
 
     /// Sets the timer to the client's deadline, or clears it if the client is gone.
     pub(super) fn update_timer(&mut self, index: usize) {
-        let deadline = self.get_entry(index).and_then(|entry| entry.client.get_deadline());
+        let deadline = self.get_entry(index).and_then(|entry| {
+            entry.client.get_deadline().into_iter().chain(entry.id_replacement_time).min()
+        });
         self.timers.set_timer(index, deadline);
     }
 

@@ -2,12 +2,18 @@
 //!
 //! Only one copy of a connection may ever send, because two would reuse nonces. So an export forgets it.
 
-use std::{net::SocketAddr, sync::Arc, time::Instant};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use quinn_proto::{ConnectionHandle, ConnectionId, EndpointEvent};
 use serde::{Deserialize, Serialize};
 use splice_gateway_core::{BackendState, ClientKey, Lease, Service};
+use tokio::task::spawn_blocking;
 
 use super::{
     Listener, QuicDriver, QuicResources,
@@ -22,6 +28,14 @@ use crate::leg::{Core, Leg, QuicClientKey};
 
 /// Names the layout of [`TunnelState`], which includes quinn's. Change it with either.
 pub(crate) const TRANSFER_FORMAT: &str = "quic-1";
+
+/// New IDs and their answers cost as much as an import, so the clients of a tunnel get them in turn.
+const ID_REPLACEMENT_INTERVAL: Duration = Duration::from_micros(200);
+/// Exported clients that are freed in one turn.
+const MAX_FREE_COUNT: usize = 32;
+/// A check uses a thread for each this many clients, up to [`MAX_CHECK_THREAD_COUNT`].
+const CLIENTS_PER_CHECK_THREAD: usize = 32;
+const MAX_CHECK_THREAD_COUNT: usize = 8;
 
 /// One tunnel with its clients, and without links. Its serialized form is positional, and holds the
 /// traffic secrets.
@@ -64,16 +78,30 @@ impl QuicResources {
     }
 
     /// Checks that an import of `states` will succeed. Keep the returned listeners until then.
-    pub(crate) fn check_clients(&self, states: Vec<ClientState>) -> Result<Vec<Arc<Listener>>> {
+    ///
+    /// It uses other threads, because the clients stall meanwhile, and the caller's forwards packets.
+    pub(crate) async fn check_clients(
+        self: &Arc<Self>,
+        mut states: Vec<ClientState>,
+    ) -> Result<Vec<Arc<Listener>>> {
         self.check_capacity(states.len())?;
+        let listeners = states.iter().map(|it| self.open_listener(it)).collect::<Result<_>>()?;
+        let chunk_len = states.len().div_ceil(MAX_CHECK_THREAD_COUNT).max(CLIENTS_PER_CHECK_THREAD);
+        let mut checks = Vec::new();
+        while !states.is_empty() {
+            let chunk = states.split_off(states.len().saturating_sub(chunk_len));
+            let resources = self.clone();
+            checks.push(spawn_blocking(move || resources.can_import_clients(chunk)));
+        }
+        ensure!(!try_join_all(checks).await?.contains(&false), "a QUIC connection is malformed");
+        Ok(listeners)
+    }
+
+    fn can_import_clients(&self, states: Vec<ClientState>) -> bool {
         let mut endpoint = Settings::new(0, 0, &self.config, &self.tls_configs).create_endpoint();
-        let check_client = |state: ClientState| {
-            let listener = self.open_listener(&state)?;
-            Client::import_state(state.client, None, &mut endpoint, self, Instant::now())
-                .context("a QUIC connection is malformed")?;
-            Ok(listener)
-        };
-        states.into_iter().map(check_client).collect()
+        states.into_iter().all(|state| {
+            Client::import_state(state.client, None, &mut endpoint, self, Instant::now()).is_some()
+        })
     }
 
     /// Sends a tunnel of `service` to a worker, which gets the packets of its clients from now on.
@@ -131,7 +159,17 @@ impl QuicDriver {
         self.resources
             .relocations
             .freeze_ids(&Vec::from_iter(handles.flat_map(|it| self.endpoint.iter_local_ids(it))));
-        Ok((state, indexes.into_iter().filter_map(|index| self.remove_client(index)).collect()))
+        let remove_client = |index| {
+            let mut entry = self.remove_client(index)?;
+            // After an abort, a later drop would remove the locations of the import.
+            entry.inherited_ids = None;
+            Some(self.exported_clients.push_mut(entry).listener.clone())
+        };
+        Ok((state, indexes.into_iter().filter_map(remove_client).collect()))
+    }
+
+    pub(super) fn free_exported_clients(&mut self) {
+        self.exported_clients.truncate(self.exported_clients.len().saturating_sub(MAX_FREE_COUNT));
     }
 
     pub(super) fn import_tunnel(&mut self, tunnel: InheritedTunnel, core: &mut Core) {
@@ -145,8 +183,9 @@ impl QuicDriver {
             }
             return;
         }
-        for entry in entries {
+        for (mut entry, position) in entries.into_iter().zip(0..) {
             let index = entry.client.key.index as usize;
+            entry.id_replacement_time = Some(Instant::now() + position * ID_REPLACEMENT_INTERVAL);
             self.clients.insert(index, Box::new(entry));
             self.clients.update_client(index, |_| {});
         }

@@ -6,7 +6,10 @@ use splice_api::Scheme;
 use splice_proto::{frame::AbortReason, id::InstanceId};
 
 use super::fixture::*;
-use crate::{BackendState, ClientEvent::*, ClientKey, CloseReason, Destination, Service};
+use crate::{
+    BackendState, ClientEvent::*, ClientKey, CloseReason, Destination, Service,
+    backend::MAX_QUIC_CLIENTS_PER_TUNNEL,
+};
 
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -89,6 +92,27 @@ fn first_quic_client_stalls_with_the_established_tcp_clients() {
     fixture.is_reachable = true;
     fixture.advance_time(3);
     fixture.expect_stream(quic_key);
+}
+
+#[test]
+fn full_quic_tunnel_gets_no_client_until_one_has_left() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let connect_client = |fixture: &mut Fixture| {
+        let key = connect_quic_client(fixture, &service);
+        (key, fixture.expect_stream(key).tunnel)
+    };
+    // Clients that still wait for their stream count too.
+    let first_key = connect_quic_client(&mut fixture, &service);
+    for _ in 1..MAX_QUIC_CLIENTS_PER_TUNNEL {
+        connect_quic_client(&mut fixture, &service);
+    }
+    let (_, second_tunnel) = connect_client(&mut fixture);
+    let first_tunnel = fixture.expect_stream(first_key).tunnel;
+    assert_ne!(first_tunnel, second_tunnel);
+    fixture.core.close_client(first_key, CloseReason::Banned, None);
+    assert_eq!(connect_client(&mut fixture).1, first_tunnel);
+    assert_eq!(connect_client(&mut fixture).1, second_tunnel);
 }
 
 /// A tunnel's bytes have the layout of an instance's checkpoint, which must not change for gateways.

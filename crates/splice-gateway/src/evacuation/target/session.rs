@@ -172,7 +172,7 @@ impl Session {
         ensure!(data_path.admission.is_accepting(), "it is draining or shutting down");
         let (mut entries, mut socket_records) = (Vec::new(), Vec::new());
         for (record, sockets) in records {
-            entries.push(Entry::from_record(record, sockets.len(), data_path)?);
+            entries.push(Entry::from_record(record, sockets.len(), data_path).await?);
             socket_records.extend(sockets);
         }
         BudgetReservation::check_budget(&data_path.settings.tunnel)
