@@ -78,9 +78,11 @@ def check_checkpoint_waits_for_an_overdue_freeze_hook(sidecar: FakeSidecar) -> N
     sidecar.expect_silence()
     sidecar.send_frames(build_instruction("continue"))
     sidecar.expect_report("freeze_end")
-    sidecar.expect_report("abort")
+    # A copy ahead waits only for the overdue hook, so it may precede `handle_abort`.
+    expected_frames = {Frame("SendText", 1, b'["abort"]'), Frame("Copied", 0, bytes(8))}
+    assert {sidecar.read_frame(), sidecar.read_frame()} == expected_frames
     sidecar.send_frames(Frame("Checkpoint"))
-    sidecar.expect_frames(Frame("Copied", 0, bytes(8)), build_snapshot())
+    sidecar.expect_frames(build_snapshot())
 
 
 def check_checkpoint_does_not_wait_until_the_service_is_drained(sidecar: FakeSidecar) -> None:
