@@ -173,6 +173,13 @@ fn run_moves(seed: u64, loss_percent: u32, overlap_ms: u64) -> usize {
             (clock_offset, move_count) =
                 (Duration::from_secs(random.random_range(0..100_000)), move_count + 1);
             import_connection(&mut peers[1], &state, now + clock_offset).unwrap();
+            // A stale copy must send before it reads, which may fail it for its stale flow control.
+            if overlap_ms > 0 {
+                peers[1].get_connection().ping();
+                for packet in peers[1].poll_packets(now + clock_offset) {
+                    nonces.check_packet(&packet, peers[1].get_connection());
+                }
+            }
         }
     }
     panic!("seed {seed}: the streams have not ended after {TIMEOUT_MS} ms");
