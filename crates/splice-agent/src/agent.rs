@@ -16,7 +16,10 @@ use splice_client::ControlClient;
 use splice_identity::Credentials;
 use splice_node::{Readiness, ReloadSignal, ShutdownSignal};
 use splice_proto::id::InstanceId;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 
 use crate::{
     Config,
@@ -131,12 +134,17 @@ async fn serve_host(
     register_host(client, &host.get_config(), host.origin).await?;
     tokio::spawn(publish_endpoints(client.clone(), credentials.clone(), host.directory.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
-    tokio::spawn(heartbeat::send_heartbeats(client.clone(), host.clone()));
+    let heartbeat_requests = Arc::new(Notify::new());
+    tokio::spawn(heartbeat::send_heartbeats(
+        client.clone(),
+        host.clone(),
+        heartbeat_requests.clone(),
+    ));
     tokio::spawn(answer_log_queries(client.clone(), host.directory.logs_path()));
     tokio::spawn(host.clone().reconcile_periodically());
     let retention = Duration::from_secs(host.get_config().deleted_service_retention_s);
     tokio::spawn(host.working_directories.clone().collect_periodically(client.clone(), retention));
-    follow_view(client, host, readiness).await
+    follow_view(client, host, readiness, &heartbeat_requests).await
 }
 
 fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
@@ -161,7 +169,12 @@ async fn register_host(client: &ControlClient, config: &Config, origin: AgentOri
     Ok(())
 }
 
-async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readiness) -> Result<()> {
+async fn follow_view(
+    client: &ControlClient,
+    host: Arc<Host>,
+    readiness: &Readiness,
+    heartbeat_requests: &Notify,
+) -> Result<()> {
     let mut watch = client.watch::<AgentView>(path::AGENT_WATCH);
     let mut supervisors = Supervisors { host: host.clone(), assignments: HashMap::new() };
     let (mut has_adopted, mut revocations) = (false, None);
@@ -182,6 +195,9 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
                         view.origin.is_none_or(|origin| origin == host.origin),
                         "another agent registered as this host while this one was silent"
                     );
+                    if view.instances.iter().any(|instance| instance.is_suspected) {
+                        heartbeat_requests.notify_one();
+                    }
                     if let Some(latest) = &view.revocations {
                         inventory::save_revocations(&host.directory, latest);
                         revocations = Some(latest.clone());

@@ -5,35 +5,43 @@ use std::{sync::Arc, time::Duration};
 use procfs::{CpuInfo, Current, CurrentSI, KernelStats, Meminfo};
 use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
 use splice_client::ControlClient;
-use tokio::time::MissedTickBehavior;
+use tokio::{sync::Notify, time::MissedTickBehavior};
 
 use crate::{host::Host, shutdown, usage::send_load_reports};
 
 /// Long enough to try three nodes in turn.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1200);
 
-/// Sends heartbeats and load reports. It never returns.
-pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>) {
+/// Sends heartbeats and load reports, and repeats the last heartbeat for each of `requests`. It
+/// never returns.
+pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>, requests: Arc<Notify>) {
     tokio::spawn(send_load_reports(client.clone(), host.clone()));
     let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut previous = CpuTicks::default();
     let cpu_features = CpuInfo::current().ok().and_then(|it| Some(it.flags(0)?.iter().collect()));
+    let mut last_heartbeat = None;
     loop {
-        interval.tick().await;
-        let current = CpuTicks::read().unwrap_or(previous);
-        let heartbeat = AgentHeartbeat {
-            cpu_percent: current.compute_busy_percent(previous),
-            available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
-            cpu_features,
-            is_root_user: Some(rustix::process::geteuid().is_root()),
-            missing_address_count: host.metrics.missing_addresses.get() as u32,
-            has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,
-            release: Some(splice_api::Release::get_current()),
-            is_stopping_instances: shutdown::is_stopping_instances(&host.directory),
-            expects_power_off: shutdown::expects_power_off(&host.directory),
-        };
-        previous = current;
+        tokio::select! {
+            _ = interval.tick() => last_heartbeat = None,
+            () = requests.notified() => {}
+        }
+        let heartbeat = *last_heartbeat.get_or_insert_with(|| {
+            let current = CpuTicks::read().unwrap_or(previous);
+            let cpu_percent =
+                current.compute_busy_percent(std::mem::replace(&mut previous, current));
+            AgentHeartbeat {
+                cpu_percent,
+                available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
+                cpu_features,
+                is_root_user: Some(rustix::process::geteuid().is_root()),
+                missing_address_count: host.metrics.missing_addresses.get() as u32,
+                has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,
+                release: Some(splice_api::Release::get_current()),
+                is_stopping_instances: shutdown::is_stopping_instances(&host.directory),
+                expects_power_off: shutdown::expects_power_off(&host.directory),
+            }
+        });
         let request =
             client.post(path::AGENT_HEARTBEAT).json(&heartbeat).timeout(HEARTBEAT_TIMEOUT);
         if let Err(error) = request.send_for_bytes().await {

@@ -206,6 +206,10 @@ pub struct AgentInstance {
     /// may start its copy of the program of `program_digest`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_program_digests: Vec<u64>,
+    /// Its holder or replica has reported it as silent. The agent sends a heartbeat at once, which
+    /// shows that the host runs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_suspected: bool,
 }
 
 /// What must happen to an instance's process.
@@ -295,6 +299,10 @@ pub struct InstanceView {
     /// `InstanceReport::ReplicaQueryAnswered` if it stays open or the peer is certainly lost.
     #[serde(default)]
     pub replica_query: Option<MapVersion>,
+    /// The answer to `replica_query` waits until the peer has been silent for this long without
+    /// interruption, or its connection has failed. With `None` it needs no silence.
+    #[serde(default)]
+    pub peer_silence_timeout_ms: Option<u64>,
     /// The gateways dial the replica during `replica_query`. Until one has reached it, it sends
     /// `InstanceReport::ReplicaQueryDeferred` instead of its answer.
     #[serde(default)]

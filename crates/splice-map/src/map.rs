@@ -40,6 +40,8 @@ struct PreviousView {
     suspected_version: Option<MapVersion>,
     query: Option<ActivityQuery>,
     replica_query: Option<MapVersion>,
+    silence_timeout_ms: Option<u64>,
+    suspect_ids: [Option<InstanceId>; 2],
     relayed_drop: Option<splice_proto::id::Epoch>,
     queried_replica: Option<splice_proto::route::Placement>,
     instances: Vec<InstanceRecord>,
@@ -165,6 +167,8 @@ impl RouteMap {
             suspected_version: service.suspected_version,
             query: service.recovery.query,
             replica_query: service.replication.get_query().map(|query| query.version),
+            silence_timeout_ms: service.get_silence_timeout_ms(&self.cluster),
+            suspect_ids: service.list_suspects(&self.cluster),
             relayed_drop: service.get_relayed_drop(),
             queried_replica: service.get_queried_replica(),
             instances: service.instances.clone(),
@@ -228,8 +232,9 @@ impl RouteMap {
             self.cluster.topics.push(Topic::Group(group.to_owned()));
         }
         let mut has_changed = service.recovery.query != previous.query
-            || service.replication.get_query().map(|query| query.version) != previous.replica_query;
-        for instance in iter_changed_instances(&previous.instances, service) {
+            || service.replication.get_query().map(|query| query.version) != previous.replica_query
+            || service.get_silence_timeout_ms(&self.cluster) != previous.silence_timeout_ms;
+        for instance in iter_changed_instances(previous, service, &self.cluster) {
             has_changed = true;
             if service.has_agent() {
                 let view_entry_count = self.index.count_instances(&instance.host) as usize;
@@ -254,10 +259,16 @@ impl RouteMap {
 }
 
 fn iter_changed_instances<'a>(
-    previous: &'a [InstanceRecord],
+    previous: &'a PreviousView,
     service: &'a ServiceRecord,
-) -> impl Iterator<Item = &'a InstanceRecord> {
+    cluster: &Cluster,
+) -> impl Iterator<Item = &'a InstanceRecord> + use<'a> {
+    let suspect_ids = [previous.suspect_ids, service.list_suspects(cluster)];
+    let previous = &previous.instances;
     let removed = previous.iter().filter(|old| service.get_instance(old.id()).is_none());
-    let is_changed = |new: &&InstanceRecord| !previous.iter().any(|old| old.has_equal_view(new));
+    let is_changed = move |new: &&InstanceRecord| {
+        let [was_suspected, is_suspected] = suspect_ids.map(|ids| ids.contains(&Some(new.id())));
+        was_suspected != is_suspected || !previous.iter().any(|old| old.has_equal_view(new))
+    };
     service.instances.iter().filter(is_changed).chain(removed)
 }

@@ -146,6 +146,7 @@ impl RouteMap {
                 replica: None,
                 dropped_replica_epoch: Epoch::default(),
                 replica_query: None,
+                peer_silence_timeout_ms: None,
                 is_replica_probed: false,
                 accepts_move_protection: false,
                 next_replica: None,
@@ -188,6 +189,7 @@ impl RouteMap {
             replica: service.replication.get_ready_placement(),
             dropped_replica_epoch: service.replication.dropped_epoch,
             replica_query: service.get_replica_query(instance_id),
+            peer_silence_timeout_ms: service.get_silence_timeout_ms(&self.cluster),
             is_replica_probed: service.is_replica_probed(&self.cluster),
             accepts_move_protection: service.is_replicated() && self.cluster.is_version_4(),
             next_replica: service.replication.next_replica.as_ref().map(|it| it.placement),
@@ -299,6 +301,7 @@ impl RouteMap {
                 .filter(|_| !service.is_image_target(instance)),
             is_redirect_extended: instance.is_redirect_extended,
             failed_program_digests: service.list_forbidden_programs(instance, &self.cluster),
+            is_suspected: service.list_suspects(&self.cluster).contains(&Some(instance.id())),
         }
     }
 }

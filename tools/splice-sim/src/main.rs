@@ -19,6 +19,8 @@ mod network;
 mod operations;
 mod replica_readdresses;
 mod routes;
+#[cfg(test)]
+mod slow_network;
 mod world;
 mod zone_faults;
 

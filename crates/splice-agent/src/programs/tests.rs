@@ -66,6 +66,7 @@ fn compute_digest_in(
         pid: None,
         program_digest,
         is_redirect_extended: false,
+        is_suspected: false,
         failed_program_digests: Vec::new(),
     };
     ProgramDigests::default().scan_program(&assignment).unwrap().digest

@@ -29,6 +29,7 @@ mod silence;
 mod status;
 mod steering;
 mod supervision;
+mod suspects;
 mod weights;
 mod zones;
 
@@ -90,6 +91,7 @@ pub struct Scheduler {
     errors: ErrorLog,
     proven_batches: ProvenBatches,
     monitors: Monitors,
+    suspects: suspects::SuspectMonitor,
     random: ChaCha12Rng,
     started_at_ms: u64,
     planned_at_ms: u64,
@@ -145,6 +147,7 @@ impl Scheduler {
             errors: ErrorLog::default(),
             proven_batches: ProvenBatches::default(),
             monitors: Monitors::default(),
+            suspects: Default::default(),
             random: ChaCha12Rng::seed_from_u64(seed),
             started_at_ms: now_ms,
             planned_at_ms: now_ms,
@@ -159,7 +162,10 @@ impl Scheduler {
 
     /// Records a heartbeat from the agent of `host`.
     pub fn record_agent_heartbeat(&mut self, host: &str, heartbeat: AgentHeartbeat, now_ms: u64) {
-        self.heartbeats.agents.insert(host.to_owned(), Received { heartbeat, at_ms: now_ms });
+        let received = Received { heartbeat, at_ms: now_ms };
+        if let Some(previous) = self.heartbeats.agents.insert(host.to_owned(), received) {
+            self.suspects.record_heartbeat(host, now_ms.saturating_sub(previous.at_ms), now_ms);
+        }
     }
 
     /// Records a heartbeat from the gateway `name`.
@@ -293,6 +299,7 @@ impl Scheduler {
         }
         observation.check_gateway_profiles(&mut decisions);
         observation.check_transitions(&mut decisions);
+        self.suspects.check_suspects(observation, &mut decisions);
         observation.check_ownership(&mut decisions);
         let admission_interval_ms = map.cluster.hosts.len() as u64 / ADMISSION_HOSTS_PER_MS;
         if !is_deferring

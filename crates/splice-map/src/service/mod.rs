@@ -38,7 +38,7 @@ pub(crate) use self::{
     moves::{DEFAULT_MAX_ATTEMPTS, MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
     refusals::MoveBlocker,
-    replica::Replication,
+    replica::{MAX_SILENCE_TIMEOUT_MS, Replication},
     revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
     role::InstanceRole,
     takeover::{ActivityQuery, Recovery},

@@ -151,7 +151,7 @@ impl ServiceRecord {
                 self.handle_replica_answer(instance_id, query, cluster);
             }
             InstanceReport::ReplicaQueryAcknowledged { query } => {
-                self.handle_query_acknowledgement(instance_id, query);
+                self.handle_query_acknowledgement(instance_id, query, cluster);
             }
             InstanceReport::Stopped { reason, cause } if self.has_agent() => {
                 self.handle_stop(instance_id, reason, cause, cluster);

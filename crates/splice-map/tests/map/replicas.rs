@@ -923,6 +923,20 @@ fn program_that_failed_to_restore_the_state_is_no_replica() {
 }
 
 #[test]
+fn deferral_by_the_control_thread_of_a_replica_keeps_both_instances() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+    let query = fleet.get_instance_view(holder_id).replica_query.unwrap();
+    let deferral = InstanceReport::ReplicaQueryDeferred { query, is_isolated: false };
+    acknowledge_query(&mut fleet, replica.instance_id);
+    fleet.report(replica.instance_id, deferral);
+    acknowledge_query(&mut fleet, holder_id);
+    assert_eq!(fleet.get_instance_view(holder_id).replica_query, None);
+    assert_eq!(get_pair(&fleet, "s0"), (holder_id, replica));
+}
+
+#[test]
 fn deferred_query_promotes_only_if_the_holder_is_unheard_and_not_busy() {
     for (heard, unresponsive_ms) in [(&["s0"][..], 0), (&[], 2_000), (&[], 0)] {
         let mut fleet = create_fleet();

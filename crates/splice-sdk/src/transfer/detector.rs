@@ -62,6 +62,12 @@ impl FailureDetector {
         self.delay
     }
 
+    /// Returns when the silence will have lasted `duration`, without the pauses of this process.
+    /// Once it has, the result is the time of the last probe.
+    pub(super) fn get_silence_end_time(&self, duration: Duration) -> Instant {
+        self.step_time + duration.saturating_sub(self.delay)
+    }
+
     pub(super) fn next_deadline(&self, timeout: Duration) -> Instant {
         self.step_time
             + match self.probe_count {

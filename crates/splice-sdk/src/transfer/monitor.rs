@@ -69,6 +69,11 @@ impl ReplicaMonitor {
         self.detector.is_expired()
     }
 
+    /// Returns when a replica that is silent will have been so for `duration`.
+    pub(crate) fn get_silence_end_time(&self, duration: Duration) -> Option<Instant> {
+        self.is_silent().then(|| self.detector.get_silence_end_time(duration))
+    }
+
     /// Returns why the replica must be dropped, if it must. It may still recover.
     pub(crate) fn describe_failure(&self, context: &Context) -> Option<String> {
         if self.is_silent() {

@@ -16,6 +16,7 @@ use splice_proto::{
 };
 
 pub(super) use self::address::ReplicaAddress;
+pub(crate) use self::query::MAX_SILENCE_TIMEOUT_MS;
 use self::query::ReplicaQuery;
 use super::{InstanceRecord, ServiceRecord};
 use crate::{Since4, Stored, state::Cluster};
@@ -146,6 +147,12 @@ pub enum ReplicaStep {
     DeclareBothLost {
         epoch: Epoch,
         reason: String,
+    },
+    /// Lets an instance answer `query` after `timeout_ms` of silence, because control does not hear
+    /// its peer's host either.
+    ConfirmSilence {
+        query: MapVersion,
+        timeout_ms: u64,
     },
 }
 
@@ -283,6 +290,9 @@ impl ServiceRecord {
                     self.fail_replica(reason.clone(), cluster);
                     self.recovery.holder_loss.get_or_insert(reason);
                 }
+            }
+            ReplicaStep::ConfirmSilence { query, timeout_ms } => {
+                self.confirm_silence(query, timeout_ms, cluster);
             }
             ReplicaStep::ExpireRelease { query } => {
                 if self.replication.get_query().is_some_and(|it| it.version == query) {

@@ -12,6 +12,8 @@ use crate::{Since4, Since5, service::ServiceRecord, state::Cluster};
 
 /// A replica that does not hear its holder repeats its request within this time.
 const PROMOTION_REQUEST_VALIDITY_MS: u64 = 2_500;
+/// The silence after which an instance may replace its peer without further evidence.
+pub(crate) const MAX_SILENCE_TIMEOUT_MS: u64 = 1_200;
 
 /// An open question to the holder and its replica, because one does not hear the other, or the replica
 /// is being released. An answer proves that control reaches the instance in both directions.
@@ -34,6 +36,12 @@ pub(crate) struct ReplicaQuery {
     /// gateway hears the holder.
     #[serde(with = "As::<Since5>")]
     pub replica_isolated_at_ms: Option<u64>,
+    /// Replaces [`MAX_SILENCE_TIMEOUT_MS`] once control does not hear a suspect's host either.
+    #[serde(with = "As::<Since5>")]
+    pub confirmed_timeout_ms: Option<u64>,
+    /// The time from the query until its first acknowledgement, which is one round trip through control.
+    #[serde(with = "As::<Since5>")]
+    pub round_trip_ms: Option<u64>,
 }
 
 impl ReplicaQuery {
@@ -48,6 +56,8 @@ impl ReplicaQuery {
             is_release_requested: false,
             is_deferred: false,
             replica_isolated_at_ms: None,
+            confirmed_timeout_ms: None,
+            round_trip_ms: None,
         }
     }
 
@@ -64,6 +74,40 @@ impl ServiceRecord {
         let query = self.replication.get_query()?;
         (self.is_holder(instance_id) || self.is_replica(instance_id) && !query.is_for_release())
             .then_some(query.version)
+    }
+
+    /// Returns how long an instance's peer must be silent before it answers the open query. A release
+    /// needs no silence, and neither does the drop of a replica that stores no more checkpoints.
+    pub fn get_silence_timeout_ms(&self, cluster: &Cluster) -> Option<u64> {
+        let query = self.replication.get_query().filter(|_| cluster.is_version_5())?;
+        (!query.is_release_requested && !query.has_replica_answered)
+            .then(|| query.confirmed_timeout_ms.unwrap_or(MAX_SILENCE_TIMEOUT_MS))
+    }
+
+    /// Returns the holder and the replica, each if the other has reported it as lost and it has not
+    /// responded to the query.
+    pub fn list_suspects(&self, cluster: &Cluster) -> [Option<InstanceId>; 2] {
+        let query = self.replication.get_query().filter(|_| cluster.is_version_5());
+        let Some(query) = query else { return [None; 2] };
+        let holder =
+            self.route.holder.filter(|_| query.is_promotion_requested && !query.is_deferred);
+        let replica = (self.replication.get_ready_placement())
+            .filter(|_| query.drop_reason.is_some() && !query.has_replica_answered);
+        [holder, replica]
+            .map(|it| Some(it?.instance_id).filter(|&id| query.acknowledging_id != Some(id)))
+    }
+
+    /// Shortens the silence that the query of `version` needs, unless every suspect has responded.
+    pub(super) fn confirm_silence(
+        &mut self,
+        version: MapVersion,
+        timeout_ms: u64,
+        cluster: &Cluster,
+    ) -> Option<()> {
+        self.list_suspects(cluster).into_iter().flatten().next()?;
+        let query = self.replication.replica.as_mut()?.query.as_mut();
+        query.filter(|query| query.version == version)?.confirmed_timeout_ms = Some(timeout_ms);
+        Some(())
     }
 
     /// Returns the replica that the gateways dial, because it may replace the holder.
@@ -136,10 +180,14 @@ impl ServiceRecord {
         &mut self,
         instance_id: InstanceId,
         version: MapVersion,
+        cluster: &Cluster,
     ) -> Option<()> {
         let (is_holder, is_replica) = (self.is_holder(instance_id), self.is_replica(instance_id));
         let replica = self.replication.replica.as_mut().filter(|_| is_holder || is_replica)?;
         let query = replica.query.as_mut().filter(|query| query.version == version)?;
+        if cluster.is_version_5() {
+            query.round_trip_ms.get_or_insert(cluster.time_ms.saturating_sub(query.asked_at_ms));
+        }
         if query.is_release_requested {
             is_holder.then(|| self.drop_replica())?;
         } else if *query.acknowledging_id.get_or_insert(instance_id) != instance_id
@@ -165,8 +213,9 @@ impl ServiceRecord {
         let replica = self.replication.replica.as_mut().filter(|_| is_holder || is_replica)?;
         let query = replica.query.as_mut().filter(|query| query.version == version)?;
         if is_replica {
-            // A repeated report must not undo the answer that followed it.
-            if !query.has_replica_answered && !query.is_for_release() {
+            // A repeated report must not undo the answer that followed it. One without
+            // `is_isolated` is from the replica's control thread, and says only that it runs.
+            if is_isolated && !query.has_replica_answered && !query.is_for_release() {
                 (query.has_replica_answered, query.replica_isolated_at_ms) =
                     (true, Some(cluster.time_ms));
             }
