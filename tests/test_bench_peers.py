@@ -39,6 +39,18 @@ def test_fleet_case_reports_the_cost_of_each_proxy(case_name: str, options: list
         assert 0 < case["link_packets_per_message"][proxy] < 3
 
 
+def test_forward_case_adds_the_cpu_time_of_the_sidecars() -> None:
+    result = run_splice(*FLEET_OPTIONS, "--cases=hot_echo", "--forward")
+    (case,) = json.loads(result.stdout)["cases"]
+    costs, figures = case["cpu_us_per_message"], case["runs"]["splice"][0]["reference"]
+    expected = figures["cpu_us_per_message"] + figures["instance_cpu_us_per_message"]
+    assert costs["splice"] == pytest.approx(expected)
+    if os.environ.get("CI") or "nginx_plaintext_backend" in costs:
+        assert case["forward_cpu_ratio"] == pytest.approx(
+            expected / costs["nginx_plaintext_backend"]
+        )
+
+
 def test_udp_case_compares_with_nginx() -> None:
     result = run_splice(*FLEET_OPTIONS, "--cases=fleet_game_affinity", "--udp")
     (case,) = json.loads(result.stdout)["cases"]

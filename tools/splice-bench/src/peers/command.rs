@@ -8,7 +8,7 @@ use splice_lab::{cleanup::ClusterGuard, namespace::run_in_namespace};
 use tempfile::TempDir;
 
 use super::{
-    backend::run_service,
+    backend::{run_forwarded_server, run_service},
     case::Case,
     cores::{Cores, run_on_cores},
     measure::{Measurement, Sample},
@@ -57,6 +57,10 @@ pub struct PeersArguments {
     /// Clients use plain UDP, and the peer is nginx's UDP proxy, whose backend leg is not encrypted.
     #[arg(long, conflicts_with_all = ["plaintext_clients", "quic"])]
     udp: bool,
+    /// Splice's services are plain servers under `sidecar --forward`, and its CPU time includes the
+    /// sidecars'. The default peers then have a plaintext backend leg.
+    #[arg(long, requires_all = ["rate", "cases"], conflicts_with_all = ["quic", "udp"])]
+    forward: bool,
     /// Offer this many messages/s/core instead of searching for the limit, to profile a proxy.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -68,6 +72,9 @@ pub struct PeersArguments {
     /// Run as a backend instance of Splice.
     #[arg(long, hide = true)]
     serve: bool,
+    /// Run as a plain server on this port.
+    #[arg(long, hide = true)]
+    serve_port: Option<u16>,
     /// Run as the quinn relay, with this configuration file.
     #[arg(long, hide = true)]
     relay: Option<PathBuf>,
@@ -79,6 +86,9 @@ pub fn run_peers(mut arguments: PeersArguments) -> Result<()> {
         return run_service();
     }
     splice_node::raise_descriptor_limit();
+    if let Some(port) = arguments.serve_port {
+        return run_forwarded_server(port);
+    }
     if let Some(config_file) = &arguments.relay {
         return run_relay(config_file);
     }
@@ -112,8 +122,11 @@ pub fn run_peers(mut arguments: PeersArguments) -> Result<()> {
     }
     let cases = arguments.cases.iter().map(|&case| {
         let mut subjects = arguments.proxies.clone();
-        if has_default_proxies && case.has_fleet_shape() {
-            subjects.retain(|it| it.get_peer().is_none_or(|(_, has_backend_tls)| has_backend_tls));
+        if has_default_proxies && (arguments.forward || case.has_fleet_shape()) {
+            subjects.retain(|it| {
+                it.get_peer()
+                    .is_none_or(|(_, has_backend_tls)| has_backend_tls != arguments.forward)
+            });
         }
         run_case(case, &subjects, &arguments)
     });
@@ -147,7 +160,15 @@ fn run_case(case: Case, subjects: &[Subject], arguments: &PeersArguments) -> Res
             let guard = ClusterGuard::acquire(temporary_directory.path())?;
             let directory = &guard.directory().to_owned();
             let network = TestbedNetwork::create(network_kind, directory, cores)?;
-            let testbed = Testbed { case, population, protocol, cores, network, directory };
+            let testbed = Testbed {
+                case,
+                population,
+                protocol,
+                is_forwarded: arguments.forward,
+                cores,
+                network,
+                directory,
+            };
             let trial = Trial { testbed, arguments, seed: round };
             let label = format!("{} {subject:?}", case.get_name());
             let namespace = trial.testbed.network.get_namespace(|path| &path.hosts);
@@ -157,7 +178,8 @@ fn run_case(case: Case, subjects: &[Subject], arguments: &PeersArguments) -> Res
             runs.entry(subject).or_default().push(sample);
         }
     }
-    Ok(CaseReport::new(case, network_kind, runs))
+    let report = CaseReport::new(case, network_kind, runs);
+    Ok(if arguments.forward { report.include_sidecars() } else { report })
 }
 
 impl PeersArguments {

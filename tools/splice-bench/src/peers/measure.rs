@@ -55,7 +55,7 @@ pub struct StepFigures {
     pub cpu_us_per_message: f64,
     /// All that ran on the proxy's cores, interrupts and other programs included.
     pub core_us_per_message: f64,
-    /// Of the SDK processes behind Splice.
+    /// Of the SDK processes or sidecars behind Splice.
     pub instance_cpu_us_per_message: Option<f64>,
     pub link_packets_per_message: f64,
 }

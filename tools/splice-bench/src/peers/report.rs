@@ -66,6 +66,9 @@ pub struct CaseReport {
     /// By proxy, at the reference rate or the fixed rate.
     pub cpu_us_per_message: BTreeMap<Subject, f64>,
     pub link_packets_per_message: BTreeMap<Subject, f64>,
+    /// With `--forward`, the CPU time of the gateway and the sidecars over that of nginx with a
+    /// plaintext backend leg. Below 1, Splice is better.
+    pub forward_cpu_ratio: Option<f64>,
     pub runs: Runs,
 }
 
@@ -122,8 +125,22 @@ impl CaseReport {
             network,
             cpu_us_per_message: list_costs(|figures| figures.cpu_us_per_message),
             link_packets_per_message: list_costs(|figures| figures.link_packets_per_message),
+            forward_cpu_ratio: None,
             runs,
         }
+    }
+
+    /// Adds the sidecars' CPU time to Splice's.
+    pub fn include_sidecars(mut self) -> Self {
+        let samples = self.runs.get(&Subject::Splice).into_iter().flatten();
+        let costs = (samples.filter_map(|sample| sample.reference))
+            .map(|it| it.cpu_us_per_message + it.instance_cpu_us_per_message.unwrap_or(0.0));
+        if let Some(cost) = find_median(costs) {
+            self.cpu_us_per_message.insert(Subject::Splice, cost);
+            let nginx_cost = self.cpu_us_per_message.get(&Subject::NginxPlaintextBackend);
+            self.forward_cpu_ratio = nginx_cost.map(|nginx_cost| cost / nginx_cost);
+        }
+        self
     }
 }
 
@@ -156,6 +173,11 @@ impl fmt::Display for Report {
                     let figures = COLUMN_SUBJECTS.map(|subject| costs.get(&subject?).copied());
                     write_row(&network, unit, figures.map(format_figure))?;
                 }
+            }
+            if let Some(ratio) = case.forward_cpu_ratio {
+                let figures =
+                    COLUMN_SUBJECTS.map(|it| (it == Some(Subject::Splice)).then_some(ratio));
+                write_row(&network, "CPU over nginx*", figures.map(format_figure))?;
             }
         }
         writeln!(formatter, "* with a plaintext backend leg; not part of the ratio")?;

@@ -9,7 +9,7 @@ use std::{mem, time::Duration};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 pub use service::run_service;
-pub use sockets::SocketBackends;
+pub use sockets::{SocketBackends, run_forwarded_server};
 use splice_sdk::{CloseReason, StreamId};
 
 use crate::{

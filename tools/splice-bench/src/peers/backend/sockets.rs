@@ -31,10 +31,11 @@ impl SocketBackends {
         tls: Option<Arc<ServerConfig>>,
         ip: Ipv4Addr,
         is_udp: bool,
+        can_busy_poll: bool,
         cores: &Cores,
     ) -> Result<Self> {
         let mut backends = Self { addresses: Vec::new(), threads: Vec::new() };
-        let should_busy_poll = cores.can_busy_poll() && service_count <= cores.backends.len();
+        let should_busy_poll = can_busy_poll && service_count <= cores.backends.len();
         for index in 0..service_count {
             let (address, waker, run_server): (_, _, Box<dyn FnOnce() -> _ + Send>) = if is_udp {
                 let server = DatagramServer::bind((ip, 0).into())?;
@@ -73,6 +74,12 @@ impl Drop for SocketBackends {
             }
         }
     }
+}
+
+/// Runs one service as a process of its own, until it is killed.
+pub fn run_forwarded_server(port: u16) -> Result<()> {
+    let address = (Ipv4Addr::UNSPECIFIED, port).into();
+    run_server(SocketServer::bind(address, None, Responder::default())?, false)
 }
 
 fn run_server(mut server: SocketServer<Responder>, should_busy_poll: bool) -> Result<()> {

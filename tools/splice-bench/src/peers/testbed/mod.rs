@@ -21,6 +21,8 @@ pub struct Testbed<'a> {
     pub case: Case,
     pub population: Population,
     pub protocol: Protocol,
+    /// Splice runs the plain server of the peers, under `sidecar --forward`.
+    pub is_forwarded: bool,
     pub cores: &'a Cores,
     pub network: TestbedNetwork,
     /// The directory of a cluster guard, which stops the proxy if this process is killed.

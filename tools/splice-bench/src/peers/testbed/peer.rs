@@ -35,6 +35,8 @@ impl PeerProcess {
             tls_config,
             network.get_backend_ip(),
             is_udp,
+            // A forwarded server never does, so both proxies pay for waking it.
+            cores.can_busy_poll() && !testbed.is_forwarded,
             cores,
         )?;
         let addresses = network.list_public_addresses(service_count);

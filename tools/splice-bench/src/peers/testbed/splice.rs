@@ -89,7 +89,10 @@ async fn create_services(
 ) -> Result<Vec<SocketAddr>> {
     let (client, scheme) = (create_operator_client(testbed.directory)?, testbed.protocol.as_str());
     let start_service = async |index: usize, address: &SocketAddr| {
-        let command = binaries.build_service_command(&["peers", "--serve"])?;
+        let command = match testbed.is_forwarded {
+            true => binaries.build_forwarded_command(&["peers", "--serve-port={port}"])?,
+            false => binaries.build_service_command(&["peers", "--serve"])?,
+        };
         let spec =
             build_spec(&format!("service-{index}"), &[format!("{scheme}://{address}")], command)?;
         let service =

@@ -214,7 +214,15 @@ mod tests {
     fn every_load_verifies_and_a_lost_backend_fails() {
         let cores = Cores::divide(1, false).unwrap();
         let cores = Cores { clients: cores.proxy.clone(), backends: cores.proxy.clone(), ..cores };
-        let backends = SocketBackends::start(2, None, Ipv4Addr::LOCALHOST, false, &cores).unwrap();
+        let backends = SocketBackends::start(
+            2,
+            None,
+            Ipv4Addr::LOCALHOST,
+            false,
+            cores.can_busy_poll(),
+            &cores,
+        )
+        .unwrap();
         let ca_pem = Authority::create_root("test").unwrap().certificate_pem().into();
         let endpoint =
             Endpoint { addresses: backends.addresses.clone(), ca_pem, protocol: Protocol::Tcp };
