@@ -186,7 +186,7 @@ impl QuicDriver {
         for (mut entry, position) in entries.into_iter().zip(0..) {
             let index = entry.client.key.index as usize;
             entry.id_replacement_time = Some(Instant::now() + position * ID_REPLACEMENT_INTERVAL);
-            self.clients.insert(index, Box::new(entry));
+            self.clients.insert(index, entry);
             self.clients.update_client(index, |_| {});
         }
         service.inherit_tunnel(self.worker_index);
@@ -197,7 +197,7 @@ impl QuicDriver {
     fn import_clients(
         &mut self,
         tunnel: InheritedTunnel,
-        entries: &mut Vec<Entry>,
+        entries: &mut Vec<Box<Entry>>,
         core: &mut Core,
     ) -> Result<()> {
         let InheritedTunnel { state: TunnelState { mut backend, clients }, lease, ids } = tunnel;
@@ -208,7 +208,7 @@ impl QuicDriver {
             let lease = Some(lease.service.inherit_lease(self.worker_index));
             let client = Client::import_state(state.client, lease, endpoint, resources, self.now)
                 .context("a connection is malformed, or has the ID of another")?;
-            entries.push_mut(Entry::new(client, listener)).inherited_ids = Some(ids.into());
+            entries.push_mut(Entry::new(client, listener).into()).inherited_ids = Some(ids.into());
         }
         let mut indexes = entries.iter().map(|entry| entry.client.key.index);
         let create_leg = |client| {
