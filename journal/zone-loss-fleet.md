@@ -59,7 +59,13 @@ Stolen time was 5% of the busy time on the median host, and 34% on the worst; on
 
 **Unlike processors were not tested.** Every machine had the same AMD EPYC model. Three of them, one a host machine, ran Linux 6.18 and the others 7.3.
 
+**A second look at the resets.** They hit TCP and QUIC alike (1,759 and 17,392 timeouts, with 15% of the clients on TCP), so their cause lies below both. Before the fault no gateway
+logged a failed link, and each used at most 1.7 cores for its three workers. The failed dials ended after 10 s, the gateway's handshake timeout. One client machine had 419 s of stolen time against
+490 s of busy time, and three gateways had 265 to 319 s. That points to packet loss between clients and gateways, but the run kept no drop counters, so it is not proven.
+
 ## What follows
 
 A timer alone cannot tell a slow path from a dead peer. A holder should drop its replica only on evidence that the replica's host is gone, as a failover should need for the holder's.
 Until then, a replica that was replaced while its host lived could be kept until its successor has a checkpoint, but it is stale once the holder has sent ungated output, so it would not have saved this service.
+
+[A replacement now needs that evidence](bugs/slow-network-drops-replicas.md), or a much longer silence.

@@ -121,6 +121,7 @@
 - [A Go `Conn`'s methods deadlocked inside hooks and `Context.Call`](go-conn-deadlocks-in-hooks.md)
 - [A killed helper process left a service that reset all new clients](killed-helper-leaves-half-dead-service.md)
 - [A move lost a DNS answer that was in flight](move-loses-dns-answer.md)
+- [A slow network replaced live holders and replicas](slow-network-drops-replicas.md)
 - [A finished match's player reached the port's next owner](udp-former-owner.md)
 - [The flows of finished matches filled a gateway](udp-former-flows-fill-gateway.md)
 - [Two reasons were unreadable](unreadable-reasons.md)
