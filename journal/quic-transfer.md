@@ -44,7 +44,32 @@ on 32 vCPUs. No run had a reset or a wrong byte.
 The same clients in `workloads/gateway-evacuation.toml` moved in 6.0 s (2,489) and 8.7 s (4,962), with a stall of 36 / 481 ms.
 These stalls only bound the product's. The top of the workers' profile was unoptimized SHA-256, of which an import needs about 35 HMACs for its keys and new IDs.
 Optimizing it showed a second cause: the next batch was requested before the last was imported, so tunnels stalled in the workers' mailboxes.
-A release build on an idle machine is still to be measured, and the workload's goal of a 100 ms p99 is **not confirmed** for QUIC clients.
+
+## The stall at 15,000 clients
+
+A release build on an idle machine had a stall p99 of 157 to 182 ms in an upgrade of 15,000 QUIC clients, and 49 to 84 ms with 5,000. It was 6 to 10 ms when they stayed behind.
+An evacuation had 119 to 167 ms. We suspected packets that the forwarding sockets drop, and their probe timeouts. A timeline of the batches, on a busy machine, showed a simpler cause:
+
+| step for the largest tunnel, with 1,196 clients and 2 MB | ms | it blocks |
+|---|---|---|
+| Select the batch | 0.3 | The exporter's worker |
+| Encode and free the connections | 66 | The exporter's worker |
+| Send and decode the record | 10 | |
+| Import the connections | 116 | The importer's worker |
+
+A batch had "about 64" clients, but never less than a tunnel, and a tunnel had all of a service's clients on its worker. Each step was one turn, so a quarter of the gateway's clients
+waited with it, and that set the p99. The importer's next turn then issued new IDs to all 1,196. In an evacuation, the target also imported every connection once more, as a check, on the thread that forwards packets.
+The profile had no peak: `malloc` and `free`, page faults of the new heap, and the key derivation. So the number of clients in one step had to shrink.
+
+| change | reason |
+|---|---|
+| A tunnel takes at most 256 QUIC clients | A gateway with enough workers already gave a service one tunnel for every 256 clients. Two tunnels of a worker still share a socket. |
+| Exported connections are freed 32 a turn | Freeing was about half of the export's profile. |
+| New IDs go to one client every 0.2 ms | The old ones work meanwhile. |
+| The evacuation's check uses up to 8 other threads | It keeps the check, which lets a target refuse a batch before the commit. |
+| Each entry is boxed at once | A growing vector copied kilobytes for each client, into new pages. |
+
+We rejected two designs by reasoning. Importing in other threads would leave the connections in heaps that no worker reuses. Copying idle connections ahead of the freeze would put two copies of a key in use.
 
 ## Traps
 
