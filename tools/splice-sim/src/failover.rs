@@ -34,6 +34,8 @@ const MAX_UNACKNOWLEDGED_MS: u64 = 350;
 const SPIKE_COUNT: usize = 12;
 /// By then the timeouts have adapted to the spikes.
 const MAX_SPIKE_REPLACEMENT_COUNT: usize = 4;
+/// The same for queries, each of which costs control three commits and every gateway a handshake.
+const MAX_SPIKE_QUERY_COUNT: usize = 9;
 /// A shorter outage of a holder is below every timeout.
 const MIN_FAILOVER_SPIKE_MS: u64 = 200;
 
@@ -57,7 +59,7 @@ impl World {
                     self.cut_off_all_hosts();
                 }
                 4 => self.inject_delay_spikes(service.service_id),
-                5 => self.lose_segments(),
+                5 => self.lose_segments(service.service_id),
                 6 => self.stall_checkpoints(service),
                 _ => self.fail_host(&services),
             }
@@ -271,6 +273,7 @@ impl World {
             (BTreeSet::new(), self.environment.now_ms.is_multiple_of(2));
         let failover_count = self.get_service(service_id).failover_count;
         let initial_ids: BTreeSet<_> = self.instances.keys().copied().collect();
+        let mut query_count = 0;
         for _ in 0..SPIKE_COUNT {
             let duration_ms = 100 + self.environment.draw_index(900) as u64;
             let until_ms = self.environment.now_ms + duration_ms;
@@ -284,7 +287,7 @@ impl World {
                     instance_ids.insert(*id);
                 }
             }
-            self.run_until(until_ms + 300);
+            query_count += usize::from(self.detect_query_until(service_id, until_ms + 300));
             assert!(
                 duration_ms >= MIN_FAILOVER_SPIKE_MS
                     || self.get_service(service_id).failover_count == previous_count,
@@ -299,12 +302,26 @@ impl World {
         // Even without a cut, a report to control can be late.
         let max_count = if should_cut_control { MAX_SPIKE_REPLACEMENT_COUNT } else { 1 };
         assert!(replacement_count <= max_count, "P9: replicas flap under delays");
+        assert!(query_count <= MAX_SPIKE_QUERY_COUNT, "P9: the timeouts do not adapt to delays");
         self.environment.count_event("series of delay spikes");
     }
 
+    /// Runs until `time_ms`, and returns whether control has queried the service's holder meanwhile.
+    fn detect_query_until(&mut self, service_id: ServiceId, time_ms: u64) -> bool {
+        let holder_id = self.get_service(service_id).holder.expect("it has a holder").instance_id;
+        let mut was_queried = false;
+        while self.environment.now_ms < time_ms {
+            self.run_step(MAX_STEP_MS);
+            let event = self.environment.control.map.watch_instance(holder_id, None);
+            was_queried |= matches!(event, Ok(WatchEvent::Snapshot { view, .. }) if view.replica_query.is_some());
+        }
+        was_queried
+    }
+
     /// Delays checkpoints or acknowledgements by one to three retransmissions, again and again.
-    fn lose_segments(&mut self) {
+    fn lose_segments(&mut self, service_id: ServiceId) {
         let instance_ids = self.list_protected_instances();
+        let mut query_count = 0;
         for _ in 0..SPIKE_COUNT / 3 {
             let until_ms =
                 self.environment.now_ms + [200, 600, 1_400][self.environment.draw_index(3)];
@@ -312,8 +329,10 @@ impl World {
             {
                 instance.health.retransmission_time_ms = until_ms;
             }
-            self.run_until(until_ms + 100);
+            query_count += usize::from(self.detect_query_until(service_id, until_ms + 100));
         }
+        // Losses that follow each other closely can add up to the timeout once.
+        assert!(query_count <= 1, "P9: lost segments cause queries");
         assert_eq!(
             self.list_protected_instances(),
             instance_ids,
