@@ -20,6 +20,9 @@ use super::tracer::Tracer;
 use super::tree::{Lineage, TreeUpdate};
 use parking_lot::Mutex;
 
+/// The cursors into `smaps` of all processes together. Each takes one of the sidecar's descriptors.
+const MAX_CURSOR_COUNT: usize = 14;
+
 /// A process that is not a zombie.
 pub struct TrackedProcess {
     pub tracee: Tracee,
@@ -132,10 +135,15 @@ impl TrackedTree {
         })
     }
 
+    fn get_max_cursor_count(&self) -> usize {
+        MAX_CURSOR_COUNT / self.processes.len().max(2)
+    }
+
     /// Finds the changes of the running program, which the next [`Self::send_memory`] then sends.
     pub fn scan_ahead(&self, files: &FileCatalog) -> Result<()> {
         for TrackedProcess { tracee, memory, unsent_changes, .. } in self.processes.values() {
-            *unsent_changes.lock() = memory.lock().scan_running(tracee, files)?;
+            *unsent_changes.lock() =
+                memory.lock().scan_running(tracee, files, self.get_max_cursor_count())?;
         }
         Ok(())
     }
@@ -156,7 +164,7 @@ impl TrackedTree {
                         Some(memory.scan_stopped(&tracee.process, files, refusals)?)
                     }
                     None if let Some(changes) = unsent_changes.lock().take() => Some(changes),
-                    None => memory.scan_running(tracee, files)?,
+                    None => memory.scan_running(tracee, files, self.get_max_cursor_count())?,
                 };
                 let Some((update, dirty)) = changes else { return Ok(()) };
                 writer.send(&Record::Layout { pid, update })?;

@@ -74,6 +74,38 @@ def case_mapping_flags() -> Case:
     assert wait_for_status(fork_child(lambda: regions[0][0])) == 0
 
 
+def case_large_mappings() -> Case:
+    regions = create_large_regions()
+    regions[0].madvise(mmap.MADV_DONTDUMP)
+    yield
+    assert all(region[:] == b"x" * len(region) for region in regions)
+
+
+def create_large_regions() -> list[mmap.mmap]:
+    """The pause reads the flags of such mappings from their first page alone."""
+    regions = [mmap.mmap(-1, 6 << 20, mmap.MAP_PRIVATE) for _ in range(3)]
+    for region, advice in zip(regions, ["RANDOM", "SEQUENTIAL", "NOHUGEPAGE"], strict=True):
+        region.madvise(getattr(mmap, f"MADV_{advice}"))
+        region[:] = b"x" * len(region)
+    return regions
+
+
+def change_large_regions(regions: list[mmap.mmap], step: int) -> None:
+    for index, region in enumerate(regions, step):
+        region.madvise([mmap.MADV_RANDOM, mmap.MADV_SEQUENTIAL, mmap.MADV_NORMAL][index % 3])
+        region.madvise([mmap.MADV_DONTDUMP, mmap.MADV_DODUMP][index % 2])
+        for page_index in range(3):
+            region[page_index * PAGE] = index
+
+
+def describe_large_regions(regions: list[mmap.mmap]) -> list[object]:
+    with open("/proc/self/smaps") as file:
+        records = [record.split("\n") for record in file.read().split("\nSize:")]
+    flags = [lines[-2].replace(" uw", "") for lines in records if lines[0].strip() == "6144 kB"]
+    assert len(flags) == len(regions), flags
+    return [*flags, *(region[: 3 * PAGE : PAGE] for region in regions)]
+
+
 def case_pages_without_access() -> Case:
     libc.mmap.restype = ctypes.c_void_p
     with open(sys.executable, "rb") as file:

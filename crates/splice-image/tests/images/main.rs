@@ -62,6 +62,7 @@ fn main() {
         state::all_causes_are_reported_at_once,
         state::comparison_detects_a_wrong_image,
         state::empty_unix_message_moves_or_is_refused,
+        state::large_mappings_have_the_flags_of_the_pause,
         state::probed_features_are_absent_and_do_not_refuse,
         state::sleep_continues_with_its_remaining_time,
         state::sleeps_end_neither_early_nor_never,

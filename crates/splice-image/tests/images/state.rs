@@ -82,6 +82,21 @@ pub fn check_case_during_move(name: &str) {
     assert_eq!(python.evaluate("next(case, 'finished')"), "finished");
 }
 
+/// The cursors into `smaps` are positioned in the first round, and must not return that round's flags.
+pub fn large_mappings_have_the_flags_of_the_pause() {
+    let mut python = Python::start();
+    python.evaluate("len(regions := create_large_regions())");
+    let (control, mut step, mut expected) = (python.control, 0, String::new());
+    let describe = "describe_large_regions(regions)";
+    let mut change_regions = |host: &mut _| {
+        step += 1;
+        crate::python::evaluate(host, control, &format!("change_large_regions(regions, {step})"));
+        expected = crate::python::evaluate(host, control, describe);
+    };
+    python.host.try_move(Fault::None, &mut change_regions).unwrap();
+    assert_eq!(python.evaluate(describe), expected);
+}
+
 pub fn check_refusal(name: &str) {
     let mut python = Python::start();
     let expected = python.evaluate(&format!("next(case := {name}())"));

@@ -56,6 +56,7 @@ pub struct MapsEntry<'a> {
     pub protection_key: u8,
     /// Whether the engine's userfaultfd tracks its writes.
     pub is_tracked: bool,
+    pub resident_bytes: u64,
     unknown_flag: Option<&'a [u8]>,
 }
 
@@ -156,6 +157,9 @@ pub fn parse_all_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
                 parse_flags(names, entry);
             } else if let Some(key) = line.strip_prefix(b"ProtectionKey:") {
                 entry.protection_key = str::from_utf8(key)?.trim().parse()?;
+            } else if let Some(size) = line.strip_prefix(b"Rss:") {
+                let kibibytes = str::from_utf8(size)?.trim().trim_end_matches(" kB");
+                entry.resident_bytes = kibibytes.parse::<u64>()? << 10;
             }
         }
     }
@@ -166,17 +170,27 @@ pub fn parse_all_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
         (entry.range.0, entry.offset) = (entry.range.0 + overlap, entry.offset + overlap);
         previous_end = previous_end.max(entry.range.1);
         entry.range.0 < entry.range.1.min(USER_ADDRESS_LIMIT)
-            && !(CONTROL_ADDRESS..CONTROL_END).contains(&entry.range.0)
-            && entry.range.0 != TABLE_ADDRESS
+            && !is_engine_mapping(entry.range)
     });
     Ok(entries)
 }
 
+pub fn is_engine_mapping((start, _): Range) -> bool {
+    (CONTROL_ADDRESS..CONTROL_END).contains(&start) || start == TABLE_ADDRESS
+}
+
+fn parse_number(field: &[u8], radix: u32) -> Option<u64> {
+    u64::from_str_radix(str::from_utf8(field).ok()?, radix).ok()
+}
+
+/// Returns `None` unless `line` is the first of a mapping.
+pub fn parse_range(line: &[u8]) -> Option<Range> {
+    let mut bounds = line.splitn(3, |byte| matches!(byte, b'-' | b' '));
+    Some((parse_number(bounds.next()?, 16)?, parse_number(bounds.next()?, 16)?))
+}
+
 fn parse_header(line: &[u8]) -> Option<MapsEntry<'_>> {
-    let parse_number = |field, radix| u64::from_str_radix(str::from_utf8(field).ok()?, radix).ok();
-    let mut fields = line.splitn(6, |byte| *byte == b' ');
-    let mut bounds = fields.next()?.split(|byte| *byte == b'-');
-    let range = (parse_number(bounds.next()?, 16)?, parse_number(bounds.next()?, 16)?);
+    let (range, mut fields) = (parse_range(line)?, line.splitn(6, |byte| *byte == b' ').skip(1));
     let permissions = fields.next()?.first_chunk::<4>()?;
     Some(MapsEntry {
         range,
@@ -188,6 +202,7 @@ fn parse_header(line: &[u8]) -> Option<MapsEntry<'_>> {
         path: Path::new(OsStr::from_bytes(fields.next().unwrap_or_default().trim_ascii_start())),
         protection_key: 0,
         is_tracked: false,
+        resident_bytes: 0,
         unknown_flag: None,
     })
 }

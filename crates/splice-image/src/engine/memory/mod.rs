@@ -5,5 +5,6 @@ pub mod mappings;
 pub mod pages;
 pub mod ranges;
 pub mod restore;
+mod smaps;
 pub mod tracker;
 pub mod vdso;

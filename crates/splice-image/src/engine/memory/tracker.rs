@@ -11,6 +11,7 @@ use syscalls::Sysno;
 use super::layout::{Backing, LayoutUpdate, Mapping, compare_layouts};
 use super::mappings::{MappingFlags, MappingKind, MapsEntry, parse_mappings};
 use super::ranges::{Range, append_range, subtract_ranges, unite_ranges};
+use super::smaps::SmapsCursors;
 use crate::engine::batch::{Batch, Tracee, words};
 use crate::engine::files::FileCatalog;
 use crate::engine::parallel::run_both;
@@ -32,6 +33,8 @@ pub struct MemoryTracker {
     copied: Vec<Range>,
     /// Mappings whose tracking has begun since the last round.
     registered: Vec<Range>,
+    /// `None` until the first round, and again after each freeze.
+    cursors: Option<SmapsCursors>,
     /// Pages that the last round failed to read.
     pub unreadable: Vec<Range>,
 }
@@ -52,6 +55,7 @@ impl MemoryTracker {
             mappings: Vec::new(),
             copied: Vec::new(),
             registered: Vec::new(),
+            cursors: None,
             unreadable: Vec::new(),
         })
     }
@@ -81,14 +85,18 @@ impl MemoryTracker {
         &mut self,
         tracee: &Tracee,
         files: &FileCatalog,
+        max_cursor_count: usize,
     ) -> Result<Option<(LayoutUpdate, Vec<Range>)>> {
         let text = tracee.process.read_file("smaps").unwrap_or_default();
         if !tracee.has_control_area() {
             return Ok(None);
         }
         let mut entries = parse_mappings(&text)?;
+        self.cursors.get_or_insert_with(|| {
+            SmapsCursors::position(&tracee.process, &entries, max_cursor_count)
+        });
         let mappings = convert_entries(&tracee.process, &mut entries, files, None)?;
-        let pages = match self.scan_pages(&entries, true) {
+        let pages = match scan_pages(&self.pagemap, &mut self.regions, &entries, true) {
             Err(_) if !tracee.has_control_area() => return Ok(None),
             result => result?,
         };
@@ -102,10 +110,12 @@ impl MemoryTracker {
         files: &FileCatalog,
         refusals: &RefusalList,
     ) -> Result<(LayoutUpdate, Vec<Range>)> {
-        // Only `smaps` has the flags, but it walks all page tables, as the scan does.
-        let (text, pages) = run_both(
-            || process.read_file("smaps"),
-            || self.scan_pages(&parse_mappings(&process.read_file("maps")?)?, false),
+        let (maps, cursors) = (process.read_file("maps")?, self.cursors.take().unwrap_or_default());
+        let Self { userfaultfd, pagemap, regions, .. } = self;
+        let is_tracked = |address| memory::is_page_tracked(pagemap, address).unwrap_or(false);
+        let (pages, text) = run_both(
+            || scan_pages(pagemap, regions, &parse_mappings(&maps)?, false),
+            || cursors.read_flags(process, userfaultfd.as_ref(), &maps, is_tracked),
         );
         let (text, mut pages) = (text?, pages?);
         let mut entries = parse_mappings(&text)?;
@@ -115,40 +125,6 @@ impl MemoryTracker {
         pages.present = subtract_ranges(&pages.present, &omitted);
         pages.written = subtract_ranges(&pages.written, &omitted);
         Ok(self.record_changes(&entries, mappings, pages))
-    }
-
-    fn scan_pages(&mut self, entries: &[MapsEntry], should_protect: bool) -> Result<ScannedPages> {
-        let mut runs: Vec<(Range, bool)> = Vec::new();
-        for entry in entries.iter().filter(|entry| entry.has_private_pages()) {
-            match (runs.last_mut(), entry.inode != 0) {
-                (Some(last), is_file) if (last.0.1, last.1) == (entry.range.0, is_file) => {
-                    last.0.1 = entry.range.1
-                }
-                (_, is_file) => runs.push((entry.range, is_file)),
-            }
-        }
-        let mut pages = ScannedPages::default();
-        for ((mut start, end), is_file) in runs {
-            while start < end {
-                let (pagemap, regions) = (&self.pagemap, &mut self.regions);
-                let count;
-                (count, start) = memory::scan_private_pages(
-                    pagemap,
-                    (start, end),
-                    is_file,
-                    should_protect,
-                    regions,
-                )
-                .context("PAGEMAP_SCAN")?;
-                for region in &regions[..count] {
-                    append_range(&mut pages.present, (region.start, region.end));
-                    if region.is_written() {
-                        append_range(&mut pages.written, (region.start, region.end));
-                    }
-                }
-            }
-        }
-        Ok(pages)
     }
 
     fn record_changes(
@@ -170,6 +146,39 @@ impl MemoryTracker {
         (self.mappings, self.copied) = (mappings, pages.present);
         (update, unite_ranges(&pages.written, &missing))
     }
+}
+
+fn scan_pages(
+    pagemap: &File,
+    regions: &mut [PageRegion],
+    entries: &[MapsEntry],
+    should_protect: bool,
+) -> Result<ScannedPages> {
+    let mut runs: Vec<(Range, bool)> = Vec::new();
+    for entry in entries.iter().filter(|entry| entry.has_private_pages()) {
+        match (runs.last_mut(), entry.inode != 0) {
+            (Some(last), is_file) if (last.0.1, last.1) == (entry.range.0, is_file) => {
+                last.0.1 = entry.range.1
+            }
+            (_, is_file) => runs.push((entry.range, is_file)),
+        }
+    }
+    let mut pages = ScannedPages::default();
+    for ((mut start, end), is_file) in runs {
+        while start < end {
+            let count;
+            (count, start) =
+                memory::scan_private_pages(pagemap, (start, end), is_file, should_protect, regions)
+                    .context("PAGEMAP_SCAN")?;
+            for region in &regions[..count] {
+                append_range(&mut pages.present, (region.start, region.end));
+                if region.is_written() {
+                    append_range(&mut pages.written, (region.start, region.end));
+                }
+            }
+        }
+    }
+    Ok(pages)
 }
 
 /// A userfaultfd belongs to the address space of the process that creates it.

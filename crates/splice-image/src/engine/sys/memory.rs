@@ -11,6 +11,7 @@ const UFFD_FEATURE_WP_UNPOPULATED: u64 = 1 << 13;
 const UFFD_FEATURE_WP_ASYNC: u64 = 1 << 15;
 const UFFDIO_API: u64 = 0xc018_aa3f;
 const UFFDIO_REGISTER: u64 = 0xc020_aa00;
+const UFFDIO_UNREGISTER: u64 = 0x8010_aa01;
 const UFFDIO_REGISTER_MODE_WP: u64 = 2;
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
 const PM_SCAN_WP_MATCHING: u64 = 1;
@@ -44,6 +45,12 @@ pub fn register_range(userfaultfd: &OwnedFd, start: u64, end: u64) -> io::Result
         (userfaultfd.as_raw_fd(), [start, end - start, UFFDIO_REGISTER_MODE_WP, 0]);
     // SAFETY: `request` is a `struct uffdio_register`.
     check_result(unsafe { libc::ioctl(fd, UFFDIO_REGISTER as _, &raw mut request) }).map(drop)
+}
+
+pub fn unregister_range(userfaultfd: &OwnedFd, start: u64, end: u64) -> io::Result<()> {
+    let (fd, request) = (userfaultfd.as_raw_fd(), [start, end - start]);
+    // SAFETY: `request` is a `struct uffdio_range`.
+    check_result(unsafe { libc::ioctl(fd, UFFDIO_UNREGISTER as _, &raw const request) }).map(drop)
 }
 
 /// The kernel's `struct page_region`.
