@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use super::batch::Tracee;
 use super::descriptors::DescriptionId;
 use super::descriptors::detached::UnheldConnections;
+use super::descriptors::epoll::EpollReader;
 use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
 use super::descriptors::table::Table;
 use super::descriptors::table::snapshot::Snapshot;
@@ -65,6 +66,7 @@ pub(crate) fn run_source(
         tracer: Tracer::default(),
         tracked: TrackedTree::default(),
         table: Table::default(),
+        epoll_reader: EpollReader::default(),
         throttle: Throttle::default(),
         last_stop: None,
         stop_interval: MIN_STOP_INTERVAL,
@@ -102,6 +104,7 @@ struct Capture<'a> {
     tracked: TrackedTree,
     /// The descriptors that the target has.
     table: Table,
+    epoll_reader: EpollReader,
     throttle: Throttle,
     last_stop: Option<Instant>,
     stop_interval: Duration,
@@ -274,12 +277,12 @@ impl Capture<'_> {
         Ok(tree)
     }
 
-    fn send_table(&mut self, table: Table, fd_limits: Vec<(i32, i32)>) -> Result<()> {
+    /// Returns the previous table, so that the pause need not free it.
+    fn send_table(&mut self, table: Table, fd_limits: Vec<(i32, i32)>) -> Result<Table> {
         let mut update = self.table.compare(&table);
         update.fd_limits = fd_limits;
         self.writer.send(&Record::Descriptors(update))?;
-        self.table = table;
-        Ok(())
+        Ok(std::mem::replace(&mut self.table, table))
     }
 
     /// Returns what the target builds ahead. Refusals wait for the freeze, as their causes may end.
@@ -294,6 +297,8 @@ impl Capture<'_> {
             features: &features,
             refusals: &refusals,
             clocks: self.clocks,
+            epoll_reader: &self.epoll_reader,
+            sent_table: &self.table,
             relayed: None,
         };
         let (scanned, flags) = run_both(
@@ -327,6 +332,8 @@ impl Capture<'_> {
             features: &features,
             refusals: &refusals,
             clocks,
+            epoll_reader: &self.epoll_reader,
+            sent_table: &self.table,
             relayed: Some(relayed),
         };
         let capture_processes = |tracer: &mut Tracer| -> Result<_> {
@@ -378,7 +385,7 @@ impl Capture<'_> {
             .filter(|(key, _)| !relayed_keys.contains(key))
             .map(|(key, fd)| (*key, *fd));
         let unheld = UnheldConnections::classify(unheld.collect(), &listeners)?;
-        self.send_table(table, list_fd_limits(&tree)?)?;
+        let _previous_table = self.send_table(table, list_fd_limits(&tree)?)?;
         let mut detached = Vec::new();
         let result = unheld.detach_all(&listeners, &mut detached);
         if !detached.is_empty() {

@@ -106,6 +106,32 @@ def describe_large_regions(regions: list[mmap.mmap]) -> list[object]:
     return [*flags, *(region[: 3 * PAGE : PAGE] for region in regions)]
 
 
+PolledConnections = tuple[select.epoll, list[socket.socket]]
+
+
+def create_polled_connections() -> PolledConnections:
+    poller, connections = select.epoll(), []
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        for _ in range(75):
+            connections += [socket.create_connection(server.getsockname()), server.accept()[0]]
+    for connection in connections:
+        poller.register(connection, select.EPOLLIN)
+    return poller, connections
+
+
+def change_polled_connections(subject: PolledConnections, step: int) -> None:
+    poller, connections = subject
+    poller.modify(connections[step], select.EPOLLPRI)
+    connections[step].setsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT, step + 20)
+
+
+def describe_polled_connections(subject: PolledConnections) -> list[object]:
+    poller, connections = subject
+    with open(f"/proc/self/fdinfo/{poller.fileno()}") as file:
+        interests = sorted(line.split()[:4] for line in file if line.startswith("tfd:"))
+    return [interests, [it.getsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT) for it in connections]]
+
+
 def case_pages_without_access() -> Case:
     libc.mmap.restype = ctypes.c_void_p
     with open(sys.executable, "rb") as file:

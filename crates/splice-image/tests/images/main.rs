@@ -61,6 +61,7 @@ fn main() {
         connections::restored_connection_carries_bulk_data,
         state::all_causes_are_reported_at_once,
         state::comparison_detects_a_wrong_image,
+        state::connections_have_the_interests_and_options_of_the_pause,
         state::empty_unix_message_moves_or_is_refused,
         state::large_mappings_have_the_flags_of_the_pause,
         state::probed_features_are_absent_and_do_not_refuse,

@@ -82,19 +82,29 @@ pub fn check_case_during_move(name: &str) {
     assert_eq!(python.evaluate("next(case, 'finished')"), "finished");
 }
 
-/// The cursors into `smaps` are positioned in the first round, and must not return that round's flags.
+/// The cursors into `smaps` are positioned before the last round.
 pub fn large_mappings_have_the_flags_of_the_pause() {
+    check_change_after_each_round("large_regions");
+}
+
+/// The rounds keep an epoll instance's `fdinfo` open, and reuse the options of known connections.
+pub fn connections_have_the_interests_and_options_of_the_pause() {
+    check_change_after_each_round("polled_connections");
+}
+
+/// The program has a function with each of the prefixes `create_`, `change_` and `describe_`.
+fn check_change_after_each_round(name: &str) {
     let mut python = Python::start();
-    python.evaluate("len(regions := create_large_regions())");
+    python.evaluate(&format!("len(subject := create_{name}())"));
     let (control, mut step, mut expected) = (python.control, 0, String::new());
-    let describe = "describe_large_regions(regions)";
-    let mut change_regions = |host: &mut _| {
+    let describe = format!("describe_{name}(subject)");
+    let mut change_subject = |host: &mut _| {
         step += 1;
-        crate::python::evaluate(host, control, &format!("change_large_regions(regions, {step})"));
-        expected = crate::python::evaluate(host, control, describe);
+        crate::python::evaluate(host, control, &format!("change_{name}(subject, {step})"));
+        expected = crate::python::evaluate(host, control, &describe);
     };
-    python.host.try_move(Fault::None, &mut change_regions).unwrap();
-    assert_eq!(python.evaluate(describe), expected);
+    python.host.try_move(Fault::None, &mut change_subject).unwrap();
+    assert_eq!(python.evaluate(&describe), expected);
 }
 
 pub fn check_refusal(name: &str) {

@@ -1,8 +1,12 @@
 //! The interest lists of epoll instances.
 
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::os::fd::RawFd;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use syscalls::Sysno;
 
@@ -12,6 +16,15 @@ use crate::engine::process::Process;
 
 const MODE_BITS: u32 =
     (libc::EPOLLONESHOT | libc::EPOLLET | libc::EPOLLEXCLUSIVE | libc::EPOLLWAKEUP) as u32;
+
+/// The `fdinfo` of about 100 entries.
+const MIN_KEPT_FILE_BYTES: usize = 8 << 10;
+const MAX_KEPT_FILE_COUNT: usize = 8;
+
+/// Keeps the `fdinfo` files of large instances open, by the host's pid and the descriptor. For a
+/// new file, the kernel starts the text again each time that it doubles its buffer.
+#[derive(Default)]
+pub struct EpollReader(Mutex<FxHashMap<(i32, RawFd), File>>);
 
 /// A line of an epoll instance's `fdinfo`.
 pub struct RawEntry {
@@ -33,12 +46,31 @@ pub struct Entry {
     pub data: u64,
 }
 
-pub fn read_entries(process: &Process, fd: RawFd) -> Result<Vec<RawEntry>> {
-    let text = process.read_fields(&format!("fdinfo/{fd}"))?.0;
-    let lines = text.lines().filter(|line| line.starts_with("tfd:"));
-    lines
-        .map(|line| parse_entry(line).with_context(|| format!("invalid epoll entry {line:?}")))
-        .collect()
+impl EpollReader {
+    pub fn read_entries(&self, process: &Process, fd: RawFd) -> Result<Vec<RawEntry>> {
+        let (key, path) = ((process.host_pid, fd), process.get_path(&format!("fdinfo/{fd}")));
+        // A kept file shows what `fd` refers to now. It fails if its process has exited.
+        let kept_file = self.0.lock().remove(&key);
+        let (file, text) = (kept_file.and_then(|file| read_from_start(file).ok()))
+            .map_or_else(|| read_from_start(File::open(&path)?), Ok)
+            .with_context(|| format!("read {path}"))?;
+        let mut files = self.0.lock();
+        if text.len() >= MIN_KEPT_FILE_BYTES && files.len() < MAX_KEPT_FILE_COUNT {
+            files.insert(key, file);
+        }
+        drop(files);
+        let lines = text.lines().filter(|line| line.starts_with("tfd:"));
+        lines
+            .map(|line| parse_entry(line).with_context(|| format!("invalid epoll entry {line:?}")))
+            .collect()
+    }
+}
+
+fn read_from_start(mut file: File) -> io::Result<(File, String)> {
+    let mut text = String::new();
+    file.rewind()?;
+    file.read_to_string(&mut text)?;
+    Ok((file, text))
 }
 
 /// Parses `tfd: 5 events: 19 data: 5 pos:0 ino:1f sdev:8`.

@@ -4,7 +4,7 @@
 //! creates each description, and passes it to the skeleton.
 
 pub mod detached;
-mod epoll;
+pub mod epoll;
 pub mod inotify;
 pub mod locks;
 pub mod options;

@@ -7,18 +7,19 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use rustix::fs::OFlags;
 use syscalls::Sysno;
 
-use super::epoll::{self, RawEntry};
+use super::epoll::{EpollReader, RawEntry};
 use super::locks::{FileLock, read_locks};
 use super::options::{CONNECTIONLESS_OPTIONS, read_options};
 use super::support::{Kind, StandardStreams, classify_descriptor};
+use super::table::Table;
 use super::tcp::{TcpInfo, scan_tcp_socket};
 use super::tcp_queues::ConnectionState;
 use super::unix::UnixDiagnostics;
-use super::{Description, Object, SignalOwner, inotify, pipes, timerfd, udp, unix};
+use super::{Description, DescriptionId, Object, SignalOwner, inotify, pipes, timerfd, udp, unix};
 use crate::engine::batch::{Batch, Tracee, words};
 use crate::engine::files::FileCatalog;
 use crate::engine::parallel::map_in_parallel;
@@ -32,7 +33,7 @@ use crate::engine::tracer::Tracer;
 use crate::{Cause, ClockOffsets, ConnectionKey};
 
 /// The number of descriptors that a worker takes at a time.
-const SCAN_STEP: RawFd = 128;
+const SCAN_STEP: RawFd = 32;
 
 pub type RelayedSockets = FxHashMap<ConnectionKey, RawFd>;
 
@@ -42,6 +43,9 @@ pub struct Scanner<'a> {
     pub features: &'a UsedFeatures,
     pub refusals: &'a RefusalList,
     pub clocks: ClockOffsets,
+    pub epoll_reader: &'a EpollReader,
+    /// The descriptors that the target has.
+    pub sent_table: &'a Table,
     /// `None` before the pause. Such a scan reads only what the target can build ahead.
     pub relayed: Option<&'a RelayedSockets>,
 }
@@ -106,7 +110,10 @@ impl Scanner<'_> {
         let shared = SharedState {
             launch,
             streams: StandardStreams::new(launch),
-            claimed_sockets: Mutex::default(),
+            claimed_sockets: Mutex::new(FxHashSet::with_capacity_and_hasher(
+                self.sent_table.descriptions.len(),
+                FxBuildHasher,
+            )),
             unix_diagnostics: UnixDiagnostics::default(),
         };
         let mut steps: Vec<(&Process, Range<RawFd>)> = Vec::new();
@@ -169,7 +176,7 @@ impl Scanner<'_> {
             }
             _ => match classify_descriptor(process, fd, &metadata, &shared.launch.write_log)? {
                 Kind::Epoll => {
-                    scanned.details = Details::Epoll(epoll::read_entries(process, fd)?);
+                    scanned.details = Details::Epoll(self.epoll_reader.read_entries(process, fd)?);
                     Object::Epoll
                 }
                 // Hashing the file now keeps that out of the pause.
@@ -184,8 +191,17 @@ impl Scanner<'_> {
                 kind => self.scan_object(shared, &scanned, &file, kind, status_flags)?,
             },
         };
-        let mut socket_options =
-            if is_socket { read_options(&file, self.features) } else { Vec::new() };
+        // Options rarely change, and the pause reads them in any case.
+        let sent = (is_socket && self.relayed.is_none())
+            .then(|| self.sent_table.descriptions.get(&DescriptionId::Socket(inode)))
+            .flatten();
+        let mut socket_options = match (sent, &object) {
+            (Some(sent), Object::TcpConnection { .. }) if sent.object == object => {
+                sent.socket_options.clone()
+            }
+            _ if is_socket => read_options(&file, self.features),
+            _ => Vec::new(),
+        };
         if matches!(object, Object::TcpConnection { .. } | Object::TcpConnecting { .. }) {
             socket_options.retain(|value| !CONNECTIONLESS_OPTIONS.contains(&value.name));
         }

@@ -169,8 +169,7 @@ pub fn parse_all_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
         let overlap = previous_end.max(entry.range.0) - entry.range.0;
         (entry.range.0, entry.offset) = (entry.range.0 + overlap, entry.offset + overlap);
         previous_end = previous_end.max(entry.range.1);
-        entry.range.0 < entry.range.1.min(USER_ADDRESS_LIMIT)
-            && !is_engine_mapping(entry.range)
+        entry.range.0 < entry.range.1.min(USER_ADDRESS_LIMIT) && !is_engine_mapping(entry.range)
     });
     Ok(entries)
 }

@@ -49,24 +49,33 @@ struct Segment<'a> {
 }
 
 impl SmapsCursors {
+    /// Positions the cursors anew, unless each large mapping of `entries` has one behind it.
     /// `entries` are from a recent read of `smaps`. The process may run.
-    pub fn position(process: &Process, entries: &[MapsEntry], max_count: usize) -> Self {
-        let cursors =
-            map_in_parallel(&select_boundaries(entries, max_count), |&(index, is_large)| {
-                let (range, start_address) = (entries[index].range, entries[index + 1].range.0);
-                let mut reader = open_smaps(process).ok()?;
-                while parse_range(&read_line(&mut reader)?).is_none_or(|(_, end)| end < range.1) {}
-                // Otherwise the kernel may have produced the next record, which would be outdated.
-                let is_inside_record =
-                    !reader.buffer().windows(FLAGS_KEY.len()).any(|it| it == FLAGS_KEY);
-                let large_range = is_large.then_some(range);
-                is_inside_record.then(|| Cursor {
-                    reader: reader.into(),
-                    start_address,
-                    large_range,
-                })
-            });
-        Self(cursors.into_iter().flatten().collect())
+    pub fn update_positions(&mut self, process: &Process, entries: &[MapsEntry], max_count: usize) {
+        let boundaries = select_boundaries(entries, max_count);
+        let has_cursor = |&(index, is_large): &(usize, bool)| {
+            let start_address = entries[index + 1].range.0;
+            !is_large
+                || self
+                    .0
+                    .iter()
+                    .any(|it| it.large_range.is_some() && it.start_address == start_address)
+        };
+        if !self.0.is_empty() && boundaries.iter().all(has_cursor) {
+            return;
+        }
+        self.0.clear();
+        let cursors = map_in_parallel(&boundaries, |&(index, is_large)| {
+            let (range, start_address) = (entries[index].range, entries[index + 1].range.0);
+            let mut reader = open_smaps(process).ok()?;
+            while parse_range(&read_line(&mut reader)?).is_none_or(|(_, end)| end < range.1) {}
+            // Otherwise the kernel may have produced the next record, which would be outdated.
+            let is_inside_record =
+                !reader.buffer().windows(FLAGS_KEY.len()).any(|it| it == FLAGS_KEY);
+            let large_range = is_large.then_some(range);
+            is_inside_record.then(|| Cursor { reader: reader.into(), start_address, large_range })
+        });
+        self.0.extend(cursors.into_iter().flatten());
     }
 
     /// Returns `maps`, the stopped process's file, with each mapping's flags and protection key.

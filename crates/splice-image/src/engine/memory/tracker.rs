@@ -33,8 +33,9 @@ pub struct MemoryTracker {
     copied: Vec<Range>,
     /// Mappings whose tracking has begun since the last round.
     registered: Vec<Range>,
-    /// `None` until the first round, and again after each freeze.
-    cursors: Option<SmapsCursors>,
+    /// The last round's `maps` and `smaps`. The pause finds the flags that have changed alone.
+    last_texts: [Vec<u8>; 2],
+    cursors: SmapsCursors,
     /// Pages that the last round failed to read.
     pub unreadable: Vec<Range>,
 }
@@ -55,7 +56,8 @@ impl MemoryTracker {
             mappings: Vec::new(),
             copied: Vec::new(),
             registered: Vec::new(),
-            cursors: None,
+            last_texts: Default::default(),
+            cursors: SmapsCursors::default(),
             unreadable: Vec::new(),
         })
     }
@@ -87,20 +89,24 @@ impl MemoryTracker {
         files: &FileCatalog,
         max_cursor_count: usize,
     ) -> Result<Option<(LayoutUpdate, Vec<Range>)>> {
-        let text = tracee.process.read_file("smaps").unwrap_or_default();
+        let [last_maps, mut text] = std::mem::take(&mut self.last_texts);
+        let maps = tracee.process.read_file("maps").unwrap_or_default();
+        if maps != last_maps || !self.registered.is_empty() {
+            text = tracee.process.read_file("smaps").unwrap_or_default();
+        }
         if !tracee.has_control_area() {
             return Ok(None);
         }
         let mut entries = parse_mappings(&text)?;
-        self.cursors.get_or_insert_with(|| {
-            SmapsCursors::position(&tracee.process, &entries, max_cursor_count)
-        });
+        self.cursors.update_positions(&tracee.process, &entries, max_cursor_count);
         let mappings = convert_entries(&tracee.process, &mut entries, files, None)?;
         let pages = match scan_pages(&self.pagemap, &mut self.regions, &entries, true) {
             Err(_) if !tracee.has_control_area() => return Ok(None),
             result => result?,
         };
-        Ok(Some(self.record_changes(&entries, mappings, pages)))
+        let changes = self.record_changes(&entries, mappings, pages);
+        self.last_texts = [maps, text];
+        Ok(Some(changes))
     }
 
     /// Like [`Self::scan_running`], but exact, for a stopped process.
@@ -110,7 +116,7 @@ impl MemoryTracker {
         files: &FileCatalog,
         refusals: &RefusalList,
     ) -> Result<(LayoutUpdate, Vec<Range>)> {
-        let (maps, cursors) = (process.read_file("maps")?, self.cursors.take().unwrap_or_default());
+        let (maps, cursors) = (process.read_file("maps")?, std::mem::take(&mut self.cursors));
         let Self { userfaultfd, pagemap, regions, .. } = self;
         let is_tracked = |address| memory::is_page_tracked(pagemap, address).unwrap_or(false);
         let (pages, text) = run_both(

@@ -8,7 +8,7 @@ use syscalls::Sysno;
 
 use super::DescriptorRestorer;
 use crate::engine::batch::words;
-use crate::engine::descriptors::epoll::{Entry, EntryKey, read_entries};
+use crate::engine::descriptors::epoll::{Entry, EntryKey, EpollReader};
 use crate::engine::descriptors::{DescriptionId, SlotKey};
 use crate::engine::skeleton::Skeleton;
 
@@ -48,7 +48,8 @@ impl DescriptorRestorer {
         batch.push(Sysno::epoll_wait, words![epoll_fd, buffer, count, 0]);
         skeleton.run_batches(batches)?;
 
-        let actual: BTreeMap<RawFd, u32> = read_entries(skeleton.get_process(pid)?, epoll_fd)?
+        let actual: BTreeMap<RawFd, u32> = EpollReader::default()
+            .read_entries(skeleton.get_process(pid)?, epoll_fd)?
             .iter()
             .map(|entry| (entry.fd, entry.events))
             .collect();
