@@ -110,7 +110,7 @@ PolledConnections = tuple[select.epoll, list[socket.socket]]
 
 
 def create_polled_connections() -> PolledConnections:
-    poller, connections = select.epoll(), []
+    poller, connections = select.epoll(), [globals()["control_connection"]]
     with socket.create_server(("127.0.0.1", 0)) as server:
         for _ in range(75):
             connections += [socket.create_connection(server.getsockname()), server.accept()[0]]
@@ -122,14 +122,14 @@ def create_polled_connections() -> PolledConnections:
 def change_polled_connections(subject: PolledConnections, step: int) -> None:
     poller, connections = subject
     poller.modify(connections[step], select.EPOLLPRI)
-    connections[step].setsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT, step + 20)
+    connections[0].setsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT, step + 20)
 
 
 def describe_polled_connections(subject: PolledConnections) -> list[object]:
     poller, connections = subject
     with open(f"/proc/self/fdinfo/{poller.fileno()}") as file:
         interests = sorted(line.split()[:4] for line in file if line.startswith("tfd:"))
-    return [interests, [it.getsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT) for it in connections]]
+    return [interests, connections[0].getsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT)]
 
 
 def case_pages_without_access() -> Case:

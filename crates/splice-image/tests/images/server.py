@@ -104,7 +104,7 @@ def describe_process() -> str:
 
 def serve(namespace: dict[str, object]) -> None:
     listener = namespace["listener"] = socket.create_server(("", 7000))
-    control, _ = listener.accept()
+    control = namespace["control_connection"] = listener.accept()[0]
     for line in control.makefile():
         try:
             reply = str(eval(line, namespace))
