@@ -79,7 +79,7 @@ a stall p50 of 36.1 and a median pause of 33.1. In two of its pauses the stop to
 for only 0.6 and 0.4 MB of changed pages. The target needed 2. So the memory's scan decides the pause, and after it the descriptors.
 
 A way to spare `smaps` is open now that reported calls cannot fail: report the calls that change a mapping's flags, and reuse the last round's
-flags if there was none and `maps` is equal. It was not built. Each round also stops the server for 8 to 13 ms to list its descriptors.
+flags if there was none and `maps` is equal. [Another way](image-pause.md) was built instead. Each round also stops the server for 8 to 13 ms to list its descriptors.
 
 The benchmark's server cannot keep a connection to the coordinator, since that would refuse its moves. Carrying it through a gateway would
 let the gateway's faults hit the measurement, so it makes a short connection for each report. It recognizes a move by a socket's new cookie.
