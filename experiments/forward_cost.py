@@ -1,33 +1,41 @@
-"""Redis behind a gateway and `splice sidecar --forward`, beside the same server dialled directly.
+"""Compares variants of the forwarder's relay with nginx. See journal/forward-cost.md.
 
-SPLICE_BINARY=target/release/splice PYTHONPATH=tests python3 experiments/forward_cost.py
+Usage: forward_cost.py BINARY CASES RATE, for a build with forward-variants.patch.
 """
 
+import json
+import os
 import subprocess
-import tempfile
-from pathlib import Path
+import sys
 
-from cluster import SPLICE_BINARY, run_dev_cluster
+VARIANTS = [
+    "nginx",
+    "unchanged",
+    "max_us=1000",
+    "short_read=1",
+    "sched_batch=1",
+    "max_us=1000,fixed_us=250",
+    "max_us=1000,fixed_us=1000",
+]
 
-CASES = {"pipelined": "-n 500000 -P 16", "single": "-n 60000", "connect": "-n 4000 -k 0"}
 
-
-def measure_rate(ip: str, port: int, options: str) -> float:
-    command = f"redis-benchmark -h {ip} -p {port} -t incr -r 100000 --csv {options}"
-    return float(subprocess.check_output(command.split(), text=True).splitlines()[1].split('"')[3])
-
-
-def main() -> None:
-    with tempfile.TemporaryDirectory() as directory, run_dev_cluster(Path(directory)) as cluster:
-        ip, port = cluster.agents[0].ip, cluster.allocate_port()
-        server = ["redis-server", "--bind", ip, "--port", "{port}", "--save", ""]
-        command = [SPLICE_BINARY, "sidecar", f"--forward={ip}:{port}", "--", *server]
-        public_port = cluster.create_service("redis", "tcp", command=command)["tcp"]
-        for name, options in list(CASES.items()) * 3:
-            direct = measure_rate(ip, port, options)
-            relayed = measure_rate(cluster.gateways[0].public_ip, public_port, options)
-            print(f"{name:10} {relayed:9,.0f} requests/s, {relayed / direct:.2f}x direct")
+def measure_variant(binary: str, case: str, rate: str, variant: str) -> str:
+    proxy = "nginx_plaintext_backend" if variant == "nginx" else "splice"
+    command = [binary, "bench", "peers", "--json", "--forward", "--connections=2000"]
+    command += [f"--cases={case}", f"--rate={rate}", f"--proxies={proxy}", "--step-ms=1500"]
+    environment = os.environ | {"SPLICE_VARIANT": variant}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    if result.returncode != 0:
+        return f"failed: {result.stderr[-100:]}"
+    figures = json.loads(result.stdout)["cases"][0]["runs"][proxy][0]["reference"]
+    return (
+        f"{figures['cpu_us_per_message']:.1f} + {figures['instance_cpu_us_per_message'] or 0:.1f}"
+        f" µs, p50 {figures['p50_ms']:.2f} ms, p99 {figures['p99_ms']:.1f} ms"
+    )
 
 
 if __name__ == "__main__":
-    main()
+    binary_path, cases, message_rate = sys.argv[1:]
+    for case_name in cases.split(","):
+        for name in VARIANTS:
+            print(case_name, name, measure_variant(binary_path, case_name, message_rate, name))
