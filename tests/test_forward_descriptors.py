@@ -1,4 +1,4 @@
-"""A forwarded server with a low RLIMIT_NOFILE.
+"""A forwarded server and a gateway with a low RLIMIT_NOFILE.
 
 Linux refuses to pass a descriptor while the sender's user has more in flight than that limit.
 So the cluster of this file has a user id that no other test has.
@@ -23,6 +23,7 @@ from forwarded_server import (
     list_descendants,
     run_unprivileged_cluster,
 )
+from gateway_upgrade import create_upgrader
 from sidecar_commands import wrap_in_sidecar
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="choosing a user id needs root")
@@ -113,3 +114,25 @@ def test_clients_leave_descriptors_for_a_readdress(cluster: Cluster) -> None:
         cluster.run_command("readdress", "crowded")
         clients[0].sendall(b"b")
         assert clients[0].recv(1) == b"b"
+
+
+def test_gateway_continues_after_an_upgrade_that_cannot_pass_descriptors() -> None:
+    options = ["--control-nodes=1", "--gateways=1", "--set=gateway.worker_count=1"]
+    user_prefix = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    with (
+        run_unprivileged_cluster(*options, user_id=USER_ID) as cluster,
+        create_upgrader(cluster.gateways[0]) as upgrader,
+        contextlib.ExitStack() as stack,
+    ):
+        address = create_tcp_service(cluster, "kept", build_evaluating_command())
+        client = stack.enter_context(EvaluatingClient(address))
+        client.execute("value = 7")
+        subprocess.check_call([*user_prefix, *LIMIT_PREFIX, f"--pid={upgrader.gateway.pid}"])
+        # The running process must reach its timeout before the successor does.
+        successor_config = {"timeouts.upgrade_ms": 1000 * TIMEOUT_S}
+        with keep_descriptors_in_flight(), upgrader.change_config(successor_config):
+            upgrader.expect_failure(user_prefix)
+            wait_until(lambda: "Too many references" in upgrader.read_log(), "the upgrade's error")
+            assert client.evaluate("value") == 7
+        with EvaluatingClient(address) as new_client:
+            assert new_client.evaluate("value") == 7

@@ -21,4 +21,4 @@ All other senders share `splice_io::descriptors::send_descriptors`:
 | The start of the helpers, the exec hook and the skeleton's transfer socket | They retry for 3 s. Then that start or move fails, and a running server continues. |
 | The gateway's upgrade channel | It waits as for a full socket, until its send timeout or a shutdown. Failing one message is not possible, because its first packets are already sent, and a replaced process took any error for its successor's exit. |
 
-**Test.** `tests/test_forward_descriptors.py`, whose cluster has a user id of its own. No test makes the gateway's channel meet the error.
+**Test.** `tests/test_forward_descriptors.py`, whose cluster has a user id of its own.
