@@ -184,6 +184,19 @@ pub enum AgentReport {
     ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
 }
 
+impl InstanceReport {
+    /// Returns whether clients are stalled until the report is committed.
+    pub fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::HolderLost { .. }
+                | Self::ReplicaLost { .. }
+                | Self::ReplicaQueryAcknowledged { .. }
+                | Self::ReplicaQueryAnswered { .. }
+        )
+    }
+}
+
 impl AgentReport {
     /// Returns the instance that the report is about.
     pub fn instance_id(&self) -> InstanceId {

@@ -105,8 +105,9 @@ impl ControlClient {
     ) -> Option<hyper::Response<hyper::body::Incoming>> {
         let (relay, issuer_id) = (self.relay.as_ref()?, self.credentials.as_ref()?.get_issuer_id());
         let has_long_timeouts = self.pool.options.has_long_timeouts;
+        let backlog = self.nodes.get_backlog(None);
         // Boxed, because most clients have no relay.
-        Box::pin(relay.send_request(request.clone(), &issuer_id, has_long_timeouts)).await
+        Box::pin(relay.send_request(request.clone(), &issuer_id, has_long_timeouts, backlog)).await
     }
 
     /// Returns a clone whose calls time out after `timeout` instead of 10 s.

@@ -9,7 +9,10 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use splice_api::ApiError;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::{Error, addresses::AddressBook, retry_gate::RetryGate};
 
@@ -17,6 +20,8 @@ use crate::{Error, addresses::AddressBook, retry_gate::RetryGate};
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A backlog counts for this long after its reply, and delays another node's attempt by at most this.
+const MAX_BACKLOG: Duration = Duration::from_millis(1_500);
 
 /// The control nodes, and the order in which calls try them.
 pub(crate) struct Nodes {
@@ -27,6 +32,16 @@ pub(crate) struct Nodes {
     pub gate: RetryGate,
     /// Signals each report whose effect a watch is expected to deliver at once.
     pub urgent_reports: watch::Sender<()>,
+    backlog: Mutex<Option<Backlog>>,
+}
+
+/// How long the last urgent report took. A node that has just served a slow one is busy and not
+/// silent, so copies of the next calls would only add to the load.
+#[derive(Clone, Copy)]
+struct Backlog {
+    address: SocketAddr,
+    duration: Duration,
+    measured_at: Instant,
 }
 
 type NodeStates = BTreeMap<SocketAddr, NodeState>;
@@ -46,7 +61,21 @@ impl Nodes {
             order: Mutex::default(),
             gate: RetryGate::new(max_retry_interval),
             urgent_reports: watch::Sender::default(),
+            backlog: Mutex::default(),
         }
+    }
+
+    /// Records that the node at `address` has served an urgent report after `duration`.
+    pub fn record_backlog(&self, address: SocketAddr, duration: Duration) {
+        *self.backlog.lock() = Some(Backlog { address, duration, measured_at: Instant::now() });
+    }
+
+    /// Returns the extra time that the node at `address` gets, or by default the first in the order.
+    pub fn get_backlog(&self, address: Option<SocketAddr>) -> Duration {
+        let address = address.or_else(|| self.order.lock().first().copied());
+        (*self.backlog.lock())
+            .filter(|it| Some(it.address) == address && it.measured_at.elapsed() < MAX_BACKLOG)
+            .map_or(Duration::ZERO, |it| it.duration.min(MAX_BACKLOG))
     }
 
     /// Makes later calls try the node at `address` last.
@@ -175,7 +204,6 @@ mod tests {
 
     use futures_util::future::join_all;
     use splice_api::ErrorCode;
-    use tokio::time::Instant;
 
     use super::*;
 
@@ -203,6 +231,21 @@ mod tests {
         join_all([call(), call(), call()]).await;
         assert!((33..110).contains(&attempt_count.get()), "{attempt_count:?}");
         assert!(outage_end.elapsed() < Duration::from_secs(4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_is_bounded_and_applies_briefly_to_the_node_that_replied() {
+        let nodes = create_nodes();
+        let call = nodes.run_with_failover(HEDGE_DELAY, HEDGE_DELAY, async |_| Ok(()));
+        let (address, ()) = call.await.unwrap();
+        assert_eq!(nodes.get_backlog(None), Duration::ZERO);
+        nodes.record_backlog(address, 10 * MAX_BACKLOG);
+        assert_eq!(nodes.get_backlog(None), MAX_BACKLOG);
+        nodes.avoid_node(address);
+        assert_eq!(nodes.get_backlog(None), Duration::ZERO);
+        assert_eq!(nodes.get_backlog(Some(address)), MAX_BACKLOG);
+        sleep(MAX_BACKLOG).await;
+        assert_eq!(nodes.get_backlog(Some(address)), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,10 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
-use splice_api::{Committed, InstanceReport};
-use tokio::sync::{mpsc, oneshot};
+use splice_api::{InstanceReport, path::INSTANCE_REPORTS};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
-use crate::{ControlClient, failover::Nodes};
+use crate::{ControlClient, failover::Nodes, request::collect_body};
 
 const MAX_BATCH_LENGTH: usize = 256;
 /// After this, the connections of a batch are dropped and it starts again on new ones.
@@ -57,39 +60,42 @@ impl ControlClient {
         &self,
         path: &'static str,
     ) -> Reporter<Report> {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(post_reports(self.with_timeout(ROUND_TIMEOUT), path, receiver));
-        Reporter { sender, nodes: self.nodes.clone(), is_urgent: |_| false }
+        self.spawn_sender(path, |_| false, |_, _| false)
     }
 
     /// Spawns an instance's reporter. The reports of a failover bypass the limit on retries, and
     /// make the client's watch leave a silent node early.
     pub fn spawn_instance_reporter(&self) -> Reporter<InstanceReport> {
-        use InstanceReport::{
-            HolderLost, ReplicaLost, ReplicaQueryAcknowledged, ReplicaQueryAnswered,
+        let is_periodic = |report: &InstanceReport| {
+            matches!(report, InstanceReport::HolderLost { .. } | InstanceReport::ReplicaLost { .. })
         };
-        Reporter {
-            is_urgent: |it| {
-                matches!(
-                    it,
-                    HolderLost { .. }
-                        | ReplicaLost { .. }
-                        | ReplicaQueryAcknowledged { .. }
-                        | ReplicaQueryAnswered { .. }
-                )
-            },
-            ..self.spawn_reporter(splice_api::path::INSTANCE_REPORTS)
-        }
+        let is_repetition = move |previous: &_, next: &_| is_periodic(next) && previous == next;
+        self.spawn_sender(INSTANCE_REPORTS, InstanceReport::is_urgent, is_repetition)
+    }
+
+    fn spawn_sender<Report: Serialize + Send + 'static>(
+        &self,
+        path: &'static str,
+        is_urgent: fn(&Report) -> bool,
+        is_repetition: impl Fn(&Report, &Report) -> bool + Send + 'static,
+    ) -> Reporter<Report> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let client = self.with_timeout(ROUND_TIMEOUT);
+        tokio::spawn(post_reports(client, path, receiver, is_urgent, is_repetition));
+        Reporter { sender, nodes: self.nodes.clone(), is_urgent }
     }
 }
 
+/// `is_repetition` selects a report that is dropped if it was queued while its predecessor was in flight.
 async fn post_reports<Report: Serialize>(
     client: ControlClient,
     path: &'static str,
     mut receiver: mpsc::UnboundedReceiver<Entry<Report>>,
+    is_urgent: fn(&Report) -> bool,
+    is_repetition: impl Fn(&Report, &Report) -> bool,
 ) {
     let mut entries = Vec::new();
-    while receiver.recv_many(&mut entries, MAX_BATCH_LENGTH).await > 0 {
+    while !entries.is_empty() || receiver.recv_many(&mut entries, MAX_BATCH_LENGTH).await > 0 {
         let (mut reports, mut waiters) = (Vec::new(), Vec::new());
         for entry in entries.drain(..) {
             match entry {
@@ -98,13 +104,27 @@ async fn post_reports<Report: Serialize>(
             }
         }
         if !reports.is_empty() {
+            let (started_at, has_urgent_report) = (Instant::now(), reports.iter().any(is_urgent));
             let request = client.post(path).json(&reports);
-            if let Err(error) = request.send_until_served::<Committed>().await {
-                tracing::warn!(%error, report_count = reports.len(), "control refused reports");
+            let request = request.delay_hedging(client.nodes.get_backlog(None));
+            match request.read_until_served(collect_body).await {
+                Ok((address, _)) if has_urgent_report => {
+                    client.nodes.record_backlog(address, started_at.elapsed())
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    tracing::warn!(%error, report_count = reports.len(), "control refused reports")
+                }
             }
         }
         for waiter in waiters {
             let _ = waiter.send(());
         }
+        let is_redundant = |entry: &Entry<Report>| match (reports.last(), entry) {
+            (Some(previous), Entry::Report(next)) => is_repetition(previous, next),
+            _ => false,
+        };
+        let queued_entries = std::iter::from_fn(|| receiver.try_recv().ok());
+        entries.extend(queued_entries.skip_while(is_redundant).take(MAX_BATCH_LENGTH));
     }
 }

@@ -38,6 +38,7 @@ pub struct Request<'a> {
     timeout: Duration,
     /// How long the node may hold a long poll.
     wait: Duration,
+    hedge_delay: Duration,
     encoding_error: Option<String>,
 }
 
@@ -105,6 +106,11 @@ impl<'a> Request<'a> {
         Ok(self.send_and_read(collect_body).await?.1)
     }
 
+    /// Gives a node `delay` more before the call is also sent to the next one.
+    pub(crate) fn delay_hedging(self, delay: Duration) -> Self {
+        Self { hedge_delay: HEDGE_DELAY + delay, ..self }
+    }
+
     pub(crate) fn new(client: &'a ControlClient, method: Method, path: String) -> Self {
         Self {
             client,
@@ -117,6 +123,7 @@ impl<'a> Request<'a> {
             date: None,
             timeout: client.timeout,
             wait: Duration::ZERO,
+            hedge_delay: HEDGE_DELAY,
             encoding_error: None,
         }
     }
@@ -167,7 +174,7 @@ impl<'a> Request<'a> {
         }
         let attempt = |address| async move { read_body(self.send_to_node(address).await?).await };
         let timeout = self.timeout.saturating_add(self.wait);
-        self.client.nodes.run_with_failover(HEDGE_DELAY + self.wait, timeout, attempt).await
+        self.client.nodes.run_with_failover(self.hedge_delay + self.wait, timeout, attempt).await
     }
 
     /// Makes one attempt. Returns `None` unless it succeeds through the agent's relay.
@@ -216,7 +223,7 @@ impl<'a> Request<'a> {
     }
 }
 
-async fn collect_body(response: Response<Incoming>) -> Result<Bytes, ApiError> {
+pub(crate) async fn collect_body(response: Response<Incoming>) -> Result<Bytes, ApiError> {
     let collected = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
     Ok(collected.map_err(|error| convert_transport_error(&*error))?.to_bytes())
 }

@@ -18,7 +18,11 @@ use tokio_util::{
     task::AbortOnDropHandle,
 };
 
-use crate::{ControlClient, Error, failover::draw_backoff, request::MAX_RESPONSE_BYTES};
+use crate::{
+    ControlClient, Error,
+    failover::{Nodes, draw_backoff},
+    request::MAX_RESPONSE_BYTES,
+};
 
 const SILENCE_TIMEOUT: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_mul(2);
 /// A gateway that misses a promotion stalls its clients, and gateways are few.
@@ -135,7 +139,7 @@ impl<View: DeserializeOwned> Watcher<View> {
             let line = tokio::select! {
                 biased;
                 line = stream.read_line_before_silence() => line,
-                () = wait_after_report(&mut self.urgent_reports) => None,
+                () = wait_after_report(&mut self.urgent_reports, &self.client.nodes, address) => None,
                 Some(()) = probe_agent => break ("the agent is hung".to_owned(), None),
                 Some(relayed) = return_to_relay, if is_direct => {
                     break ("the agent relays it again".to_owned(), Some(relayed));
@@ -154,6 +158,8 @@ impl<View: DeserializeOwned> Watcher<View> {
                     }
                 }
             };
+            // The node was not silent after any report so far.
+            self.urgent_reports.mark_unchanged();
             if let Err(reason) = self.forward_event(stream.address, line).await {
                 self.client.nodes.avoid_node(stream.address);
                 break (reason, None);
@@ -231,9 +237,14 @@ impl Stream {
     }
 }
 
-async fn wait_after_report(urgent_reports: &mut watch::Receiver<()>) {
+async fn wait_after_report(
+    urgent_reports: &mut watch::Receiver<()>,
+    nodes: &Nodes,
+    address: SocketAddr,
+) {
     urgent_reports.changed().await.expect("the watcher's client has the sender");
     sleep(URGENT_SILENCE_TIMEOUT).await;
+    sleep(nodes.get_backlog(Some(address))).await;
 }
 
 async fn open_stream(

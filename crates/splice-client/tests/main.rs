@@ -1,6 +1,7 @@
 //! The client against scripted control nodes on loopback.
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     net::SocketAddr,
     sync::{Arc, Mutex},
@@ -17,7 +18,7 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use serde_json::{Value, json};
-use splice_api::{ErrorCode, RenewalRequest, path};
+use splice_api::{ErrorCode, InstanceReport, RenewalRequest, path};
 use splice_client::{ControlClient, Error};
 use splice_identity::{Authority, Credentials, DEFAULT_LIFETIME};
 use tokio::net::TcpListener;
@@ -187,6 +188,33 @@ async fn reports_are_delivered_in_order_after_failures() {
     (1..=3).for_each(|report| reporter.send_report(report));
     reporter.flush().await;
     assert_eq!(cluster.get_calls()[4].body, "[1,2,3]");
+}
+
+#[tokio::test]
+async fn repetition_of_a_loss_report_in_flight_is_dropped() {
+    let (is_serving, serving) = tokio::sync::watch::channel(false);
+    let (has_call, mut first_call) = tokio::sync::watch::channel(false);
+    let (cluster, client, _) = Cluster::start(move |_, _, _| {
+        has_call.send_replace(true);
+        match *serving.borrow() {
+            true => Answer::Complete(200, json!({"version": 1})),
+            false => build_error(ErrorCode::Unavailable),
+        }
+    })
+    .await;
+    let loss = InstanceReport::HolderLost { epoch: Default::default() };
+    let answer = InstanceReport::ReplicaQueryAnswered { query: Default::default() };
+    let reporter = client.spawn_instance_reporter();
+    reporter.send_report(loss.clone());
+    first_call.wait_for(|&has_call| has_call).await.unwrap();
+    for report in [&loss, &loss, &answer, &loss] {
+        reporter.send_report(report.clone());
+    }
+    is_serving.send_replace(true);
+    reporter.flush().await;
+    let bodies: BTreeSet<_> = cluster.get_calls().into_iter().map(|call| call.body).collect();
+    let batches = [vec![&loss], vec![&answer, &loss]];
+    assert_eq!(bodies, batches.map(|it| Bytes::from(serde_json::to_vec(&it).unwrap())).into());
 }
 
 #[tokio::test]

@@ -69,11 +69,13 @@ impl RelayLink {
     }
 
     /// Returns `None` if the instance must send `request` directly. Control may have served it.
+    /// `backlog` is the time that control is expected to take.
     pub async fn send_request(
         &self,
         mut request: Request<Full<Bytes>>,
         issuer_id: &str,
         has_long_timeouts: bool,
+        backlog: Duration,
     ) -> Option<Response<Incoming>> {
         RELAYED_PATHS.contains(&request.uri().path()).then_some(())?;
         let headers = request.headers_mut();
@@ -85,7 +87,7 @@ impl RelayLink {
         let result = tokio::select! {
             biased;
             result = connection.sender.send_request(request) => result,
-            () = self.close_if_hung(PROBE_DELAY) => return None,
+            () = self.close_if_hung(PROBE_DELAY + backlog) => return None,
         };
         let refusals = [REFUSAL_STATUS, StatusCode::UNAUTHORIZED];
         result.ok().filter(|response| !refusals.contains(&response.status()))
