@@ -26,6 +26,7 @@ use crate::{
         transport::{Connector, LEADER_PATH, PeerClient},
     },
     replica::Replica,
+    reports::{RecentCalls, ReportSender, create_report_channels},
     storage::{Database, LogStore, MarkFile, Raft, StateMachine},
     ticket_keys::TicketSecrets,
 };
@@ -48,7 +49,9 @@ pub(crate) struct Consensus {
     /// Signalled when a peer shows that this node has started from an old disk.
     pub fork_detection: Notify,
     pub listed_nodes: Arc<ListedNodes>,
-    leader_client: parking_lot::Mutex<Option<Arc<PeerClient>>>,
+    /// By `LeaderRequest::is_batch`, so that no batch waits for a stream behind single calls.
+    leader_clients: [parking_lot::Mutex<Option<Arc<PeerClient>>>; 2],
+    pub reports: ReportSender,
     pub heartbeats: BatchSender<Heartbeat>,
     barriers: BatchSender<()>,
     /// The result of the latest read barrier.
@@ -64,6 +67,7 @@ pub(crate) struct LeaderState {
     pub clock: ClusterClock,
     pub ticket_secrets: TicketSecrets,
     pub diagnostics: Diagnostics,
+    pub recent_calls: RecentCalls,
     pub reported_issuers: crate::rotation::ReportedIssuers,
     /// Serializes membership changes.
     pub membership_lock: Mutex<()>,
@@ -97,6 +101,7 @@ impl Consensus {
             Raft::new(member_id, raft_config, connector.clone(), log.clone(), machine).await?;
         let (barriers, barrier_queue) = create_batch_channel();
         let (heartbeats, heartbeat_queue) = create_batch_channel();
+        let (reports, report_queues) = create_report_channels();
         let consensus = Arc::new(Self {
             name: certificates.node_name.clone(),
             raft,
@@ -106,7 +111,8 @@ impl Consensus {
             leader_state: LeaderState::default(),
             election_floor,
             election_timeout: Duration::from_millis(config.election_timeout_ms),
-            leader_client: parking_lot::Mutex::default(),
+            leader_clients: Default::default(),
+            reports,
             fork_detection: Notify::new(),
             listed_nodes: listed_nodes.clone(),
             heartbeats,
@@ -117,6 +123,10 @@ impl Consensus {
         });
         tokio::spawn(consensus.clone().serve_barriers(barrier_queue));
         tokio::spawn(consensus.clone().forward_heartbeats(heartbeat_queue));
+        for queue in report_queues {
+            tokio::spawn(consensus.clone().forward_reports(queue));
+        }
+        tokio::spawn(consensus.replica.clone().serve_deferred_reads());
         Ok(consensus)
     }
 
@@ -128,6 +138,15 @@ impl Consensus {
     pub async fn read_map(&self) -> Result<RwLockReadGuard<'_, RouteMap>, ApiError> {
         self.wait_for_barrier().await?;
         Ok(self.replica.map.read().await)
+    }
+
+    /// Like [`Self::read_map`], but by [`Replica::read_records`].
+    pub async fn read_records<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&RouteMap) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.wait_for_barrier().await?;
+        Ok(self.replica.read_records(read).await)
     }
 
     /// Waits until this node has applied every write that was acknowledged before this call.
@@ -205,7 +224,7 @@ impl Consensus {
                 let convert_error = |error| {
                     build_unavailable_error(format!("no quorum: leader {address} failed: {error}"))
                 };
-                let client = self.get_leader_client(address);
+                let client = self.get_leader_client(address, request);
                 let connection = client.get_connection().await.map_err(convert_error)?;
                 let request = request.clone().restrict_to_version(connection.format_version)?;
                 connection.call(LEADER_PATH, &request).await.map_err(convert_error)?
@@ -213,8 +232,8 @@ impl Consensus {
         }
     }
 
-    fn get_leader_client(&self, address: SocketAddr) -> Arc<PeerClient> {
-        let mut client = self.leader_client.lock();
+    fn get_leader_client(&self, address: SocketAddr, request: &LeaderRequest) -> Arc<PeerClient> {
+        let mut client = self.leader_clients[usize::from(request.is_batch())].lock();
         client.take_if(|client| client.address != address);
         client.get_or_insert_with(|| Arc::new(self.connector.create_client(address))).clone()
     }

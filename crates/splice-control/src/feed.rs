@@ -101,7 +101,8 @@ impl Feed {
         since: Option<MapVersion>,
         opening_version: MapVersion,
     ) -> Result<Update, ApiError> {
-        self.check_group(&*replica.map.read().await, gateway)?;
+        let (feed, name) = (self.clone(), gateway.to_owned());
+        replica.read_records(move |map| feed.check_group(map, &name)).await?;
         let _encoder = loop {
             let mut encoder = {
                 let mut cache = self.cache.lock();

@@ -22,6 +22,7 @@ impl Consensus {
             LeaderRequest::Propose { actor, idempotency_key, command } => {
                 self.commit_command(actor, idempotency_key, *command).await?
             }
+            LeaderRequest::ProposeReports(calls) => encode_json(&self.commit_reports(calls).await?),
             LeaderRequest::RecordHeartbeats(batch) => {
                 encode_json(&self.record_heartbeats(batch).await?)
             }
@@ -113,7 +114,7 @@ impl Consensus {
     /// Returns the version in which this leader must encode proposals.
     pub async fn get_format_version(&self) -> Result<FormatVersion, ApiError> {
         // A new leader may not have applied the upgrade yet.
-        if self.replica.map.read().await.format_version() < FormatVersion::CURRENT {
+        if !self.replica.has_current_format() {
             self.confirm_leadership().await?;
             // Every peer reads version 4, so the first proposal upgrades an older stored map.
             return Ok(self.replica.map.read().await.format_version().max(FormatVersion::V4));
@@ -144,6 +145,8 @@ impl Consensus {
 
     async fn record_heartbeats(&self, heartbeats: Vec<Heartbeat>) -> Result<(), ApiError> {
         let mut scheduler = self.lock_scheduler().await?;
+        // Locked once, because each acquisition may wait for a batch of applied entries.
+        let map = self.replica.map.read().await;
         let now_ms = self.leader_state.clock.get_time_ms();
         for heartbeat in heartbeats {
             match heartbeat {
@@ -155,15 +158,14 @@ impl Consensus {
                     scheduler.record_gateway_load(&name, &report, now_ms)
                 }
                 Heartbeat::AgentLoad(host, report) => {
-                    scheduler.record_agent_load(&*self.replica.map.read().await, &host, &report)
+                    scheduler.record_agent_load(&map, &host, &report)
                 }
                 Heartbeat::Standby(service_id) => scheduler.record_standby(service_id, now_ms),
                 Heartbeat::Agent(host, load) => {
                     scheduler.record_agent_heartbeat(&host, load, now_ms)
                 }
                 Heartbeat::Instance(id, load) => {
-                    if let Some(service_id) = self.replica.map.read().await.get_instance_service(id)
-                    {
+                    if let Some(service_id) = map.get_instance_service(id) {
                         scheduler.record_instance_errors(service_id, &load, now_ms);
                     }
                     scheduler.record_instance_heartbeat(id, load, now_ms)

@@ -11,7 +11,7 @@ use splice_api::{
 use splice_map::{Command, FormatVersion, Stored};
 use splice_proto::id::{InstanceId, ServiceId};
 
-use crate::{Peer, raft::MemberId};
+use crate::{Peer, raft::MemberId, reports::ReportCall};
 
 /// A request that any node passes to the leader. Each is safe to repeat.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +52,7 @@ pub(crate) enum LeaderRequest {
         group: String,
         keys: Vec<AgedTicketKey>,
     },
+    ProposeReports(Vec<ReportCall>),
 }
 
 /// Keeps the index of a variant that no supported release sends.
@@ -84,6 +85,11 @@ impl LeaderRequest {
         version.has_variants(&self).then_some(self).ok_or_else(|| version.build_upgrade_error())
     }
 
+    /// Returns whether a node has only a few such requests in flight, each for many callers.
+    pub fn is_batch(&self) -> bool {
+        matches!(self, Self::GetReadIndex | Self::RecordHeartbeats(_) | Self::ProposeReports(_))
+    }
+
     /// Returns the time that the request may need beyond an election.
     pub fn get_extra_timeout(&self) -> Duration {
         Duration::from_secs(match self {
@@ -93,7 +99,7 @@ impl LeaderRequest {
                 60
             }
             Self::ChangeMember { .. } => 20,
-            Self::Propose { .. } => 2,
+            Self::Propose { .. } | Self::ProposeReports(_) => 2,
             Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),
             _ => 0,
         })

@@ -36,6 +36,7 @@ mod probe;
 mod raft;
 mod record;
 mod replica;
+mod reports;
 mod rotation;
 mod server;
 mod startup;

@@ -20,7 +20,10 @@ pub(super) async fn launch_instance(
     request: LaunchRequest,
 ) -> JsonResult<LaunchResponse> {
     let host = call.caller.get_name()?;
-    let launch = call.consensus.read_map().await?.get_launch(&host, request.instance_id)?;
+    let launch = call
+        .consensus
+        .read_records(move |map| map.get_launch(&host, request.instance_id))
+        .await??;
     sign_launch(&call, launch, &request.csr_pem)
 }
 

@@ -8,7 +8,7 @@ use splice_api::{
     Host, HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, ShutdownQuery,
     ShutdownStatus, TicketKeys,
 };
-use splice_map::{Command, RecoveryStep};
+use splice_map::{Command, RecoveryStep, RouteMap};
 use splice_proto::id::ServiceId;
 use tokio::time::sleep;
 
@@ -18,6 +18,7 @@ use super::{
 };
 use crate::diagnostics::DiagnosticRequest;
 use crate::leader_request::{Heartbeat, LeaderRequest};
+use crate::reports::ReportCall;
 
 /// The time in which instances say which gateways they hear.
 pub(super) const LINK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -225,12 +226,26 @@ pub(super) async fn commit_instance_reports(
     let (_, instance_id) = call.caller.get_instance()?;
     // Every instance answers each query of links, which would cost one log entry for each.
     if reports.iter().all(|report| matches!(report, InstanceReport::RosterApplied { .. })) {
-        let map = call.consensus.read_map().await?;
-        if map.are_reports_redundant(instance_id, &reports) {
-            return Ok(Json::new(&Committed { version: map.version() }));
+        let reports = reports.clone();
+        let find_version = move |map: &RouteMap| {
+            map.are_reports_redundant(instance_id, &reports).then(|| map.version())
+        };
+        if let Some(version) = call.consensus.read_records(find_version).await? {
+            return Ok(Json::new(&Committed { version }));
         }
     }
-    call.propose_command(Command::InstanceReports { instance_id, reports }, None).await
+    // The answer of an instance must not overtake the deferral of its peer.
+    let is_urgent = (reports.iter())
+        .any(|it| it.is_urgent() || matches!(it, InstanceReport::ReplicaQueryDeferred { .. }));
+    let started_at = Instant::now();
+    let report_call = ReportCall {
+        actor: call.caller.to_string(),
+        idempotency_key: call.idempotency_key,
+        command: Command::InstanceReports { instance_id, reports },
+    };
+    let result = call.consensus.reports.commit_call(report_call, is_urgent).await;
+    call.node.metrics.write_seconds.observe(started_at.elapsed().as_secs_f64());
+    Ok(Json::new(&result?))
 }
 
 pub(super) async fn find_unknown_services(

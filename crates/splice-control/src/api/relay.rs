@@ -10,6 +10,7 @@ use splice_api::{
     path::{INSTANCE_WATCH, RELAYED_INSTANCE_HEADER, RELAYED_ISSUER_HEADER},
 };
 use splice_identity::{CertificateInfo, Identity};
+use splice_map::RouteMap;
 use splice_proto::id::InstanceId;
 
 use super::Caller;
@@ -51,11 +52,12 @@ impl RelayClaim {
         };
         let consensus = node.get_consensus()?;
         agent.check_key(consensus).await?;
-        let mut service_id =
-            consensus.replica.map.read().await.get_hosted_service(name, instance_id);
+        let host = name.clone();
+        let find_service = move |map: &RouteMap| map.get_hosted_service(&host, instance_id);
+        let mut service_id = consensus.replica.read_records(find_service.clone()).await;
         if service_id.is_none() {
             // This node may not have applied the launch yet.
-            service_id = consensus.read_map().await?.get_hosted_service(name, instance_id);
+            service_id = consensus.read_records(find_service).await?;
         }
         let identity =
             Identity::Instance { service_id: service_id.ok_or_else(build_refusal)?, instance_id };

@@ -10,7 +10,7 @@ use splice_api::{
     AgentView, Announcement, AnnouncementEvent, ApiError, Committed, GatewayView, InstanceView,
     WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery,
 };
-use splice_map::Topic;
+use splice_map::{RouteMap, Topic};
 use splice_proto::id::{InstanceId, MapVersion};
 use tokio::{
     sync::watch,
@@ -103,7 +103,7 @@ async fn open_stream<View>(
     let mut watcher = Watcher {
         announcements,
         subscriptions: topics.into_iter().map(|topic| replica.subscribe(topic)).collect(),
-        opening_version: replica.map.read().await.version(),
+        opening_version: replica.read_records(RouteMap::version).await,
         is_current: false,
         keepalive_at: Instant::now(),
         grace_period: match source {
@@ -171,11 +171,16 @@ impl Watcher {
                 feed.read_update(replica, name, since, self.opening_version).await
             }
             Source::Agent { host } => {
-                replica.map.read().await.watch_agent(host, since).map(Update::from)
+                let host = host.clone();
+                replica
+                    .read_records(move |map| map.watch_agent(&host, since))
+                    .await
+                    .map(Update::from)
             }
-            Source::Instance(id) => {
-                replica.map.read().await.watch_instance(*id, since).map(Update::from)
-            }
+            &Source::Instance(id) => replica
+                .read_records(move |map| map.watch_instance(id, since))
+                .await
+                .map(Update::from),
         }
     }
 }

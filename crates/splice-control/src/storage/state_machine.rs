@@ -141,7 +141,7 @@ impl StateMachine {
     }
 
     async fn replace_map(&mut self, applied: SnapshotMeta, map: RouteMap) {
-        *self.replica.keys.lock() = map.keys().clone();
+        self.replica.update_copies(&map);
         *self.replica.map.write().await = map;
         self.applied = applied;
         self.replica.notify_topics(&[Topic::All]);
@@ -192,7 +192,7 @@ impl RaftStateMachine<Types> for StateMachine {
                     responder.send(reply);
                 }
             }
-            *self.replica.keys.lock() = map.keys().clone();
+            self.replica.update_copies(&map);
             drop(map);
             self.replica.notify_topics(&topics);
         }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 use splice_api::{
-    AgentView, ErrorCode, InstanceReport, InstanceView, RelayAccess, RelayToken, Service,
-    WatchEvent, path,
+    AgentView, Committed, ErrorCode, InstanceReport, InstanceView, RelayAccess, RelayToken,
+    Service, WatchEvent, path,
 };
 use splice_client::{ControlClient, Error, bind_relay_socket, serve_relay};
 use splice_identity::Authority;
@@ -141,4 +142,28 @@ async fn instances_at_the_descriptor_limit_leave_room_for_agents_relays_and_stor
     }
     assert!(has_holder(&cluster).await);
     assert!(cluster.nodes[0].read_metric("watchers").await < 104.0);
+}
+
+#[tokio::test]
+async fn burst_of_reports_is_committed_and_copies_of_a_call_share_one_entry() {
+    const CALL_COUNT: u64 = 90;
+    let cluster = Cluster::start(3).await;
+    let instance = cluster.create_client(&format!("instance/{0}/{0}", InstanceId(1)));
+    let clients = instance.addresses().into_iter().map(|it| instance.with_addresses(vec![it]));
+    let clients: Vec<_> = clients.collect();
+    let reports = [InstanceReport::HolderLost { epoch: Default::default() }];
+    let send_calls = async |keys: Vec<u64>| {
+        let calls = keys.iter().zip(clients.iter().cycle()).map(async |(key, client)| {
+            let request = client.post(path::INSTANCE_REPORTS).json(&reports);
+            let request = request.idempotency_key(key.to_string());
+            request.send_until_served::<Committed>().await.unwrap().version.0
+        });
+        join_all(calls).await.into_iter().max().unwrap()
+    };
+    let initial_version = send_calls(vec![0]).await;
+    let version = send_calls((1..=CALL_COUNT).collect()).await;
+    assert!(version >= initial_version + CALL_COUNT, "{initial_version} to {version}");
+    // The bound allows for the cluster's own entries, and for one more after each election.
+    let final_version = send_calls(vec![CALL_COUNT + 1; CALL_COUNT as usize]).await;
+    assert!((version + 1..version + CALL_COUNT / 3).contains(&final_version), "{final_version}");
 }
