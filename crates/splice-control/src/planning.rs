@@ -25,6 +25,8 @@ const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(1);
 /// `MAX_PLANNING_PAUSE`. Otherwise, in a burst, one plan would follow each batch of applied entries.
 const PAUSE_TO_PLAN_RATIO: u32 = 3;
 const MAX_PLANNING_PAUSE: Duration = Duration::from_millis(200);
+/// In a burst of failovers, a plan visits all of them, and few need a decision.
+const BURST_PAUSE_FACTOR: u32 = 2;
 const ACTOR: &str = "scheduler";
 
 /// A map that lacks more log entries is still being replayed, so its gateways may be long gone.
@@ -170,7 +172,9 @@ impl Consensus {
             let now_ms = clock.get_time_ms();
             let started_at = Instant::now();
             let commands = scheduler.plan(&map, now_ms);
-            let delay = (started_at.elapsed() * PAUSE_TO_PLAN_RATIO).min(MAX_PLANNING_PAUSE);
+            let factor = if map.has_failover_burst() { BURST_PAUSE_FACTOR } else { 1 };
+            let delay =
+                (started_at.elapsed() * PAUSE_TO_PLAN_RATIO).min(MAX_PLANNING_PAUSE) * factor;
             let deadline = pause.deadline().max(Instant::now() + delay);
             pause.reset(deadline);
             (now_ms, commands)

@@ -140,8 +140,7 @@ impl Consensus {
     ) -> Result<Measurements, ApiError> {
         let service = query.service.as_deref();
         self.read_scheduler(|scheduler, map, now_ms| {
-            let mut loads = scheduler.list_service_loads(map, now_ms);
-            loads.retain(|load| query.listed_services.binary_search(&load.service).is_ok());
+            let loads = scheduler.describe_service_loads(map, now_ms, &query.listed_services);
             let events = self.leader_state.diagnostics.events.lock();
             let service_id = service.and_then(|name| Some(map.get_service(name).ok()?.service_id));
             let mut losses = scheduler.list_lost_connections(service_id);

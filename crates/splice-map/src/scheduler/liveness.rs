@@ -100,6 +100,9 @@ impl Heartbeats {
 
     /// Gives each target its source's requirements, so that they hold before its first heartbeat.
     pub fn inherit_requirements(&mut self, map: &RouteMap) {
+        if self.requirements.is_empty() {
+            return;
+        }
         for service in map.iter_in_transition() {
             if let Some((holder, target)) = service.get_holder().zip(service.get_successor())
                 && target.takeover.is_none()

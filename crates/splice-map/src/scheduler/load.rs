@@ -237,6 +237,26 @@ impl Scheduler {
 
     /// Returns the measured load of every service, ordered by name.
     pub fn list_service_loads(&self, map: &RouteMap, now_ms: u64) -> Vec<ServiceLoad> {
+        self.collect_loads(map, now_ms, map.index.names.iter())
+    }
+
+    /// Returns the load of each of `names` that is a service.
+    pub fn describe_service_loads(
+        &self,
+        map: &RouteMap,
+        now_ms: u64,
+        names: &[String],
+    ) -> Vec<ServiceLoad> {
+        let services = names.iter().filter_map(|name| map.index.names.get_key_value(name));
+        self.collect_loads(map, now_ms, services)
+    }
+
+    fn collect_loads<'a>(
+        &self,
+        map: &RouteMap,
+        now_ms: u64,
+        services: impl Iterator<Item = (&'a String, &'a ServiceId)>,
+    ) -> Vec<ServiceLoad> {
         let observation = self.observe(map, now_ms);
         let partial_groups: BTreeSet<_> = (map.cluster.iter_gateways())
             .filter(|(_, it)| !it.is_stopped)
@@ -265,7 +285,7 @@ impl Scheduler {
                 cpu_cores: self.loads.get_cpu_cores(service_id),
             }
         };
-        map.index.names.iter().map(describe_load).collect()
+        services.map(describe_load).collect()
     }
 
     /// Returns the number of the service's connections on each gateway that has any.

@@ -70,6 +70,8 @@ const ADMISSION_HOSTS_PER_MS: u64 = 100;
 /// A burst of failovers defers launches, moves and the balancing round for at most this time. The
 /// clients of a failover are stalled, and those of a repair are not.
 const MAX_FAILOVER_PRIORITY_MS: u64 = 2_000;
+/// A large map's burst takes longer, so its limit is 1 ms for each this many services.
+const FAILOVER_PRIORITY_SERVICES_PER_MS: u64 = 4;
 /// The shortest period of the scan that explains and expires queued moves.
 const MIN_QUEUE_SCAN_INTERVAL_MS: u64 = 250;
 /// The period grows with the queue, which limits the scan to this many moves a millisecond.
@@ -248,8 +250,10 @@ impl Scheduler {
         if !map.has_failover_burst() {
             self.burst_started_at_ms = now_ms;
         }
-        let is_deferring = map.has_failover_burst()
-            && now_ms.abs_diff(self.burst_started_at_ms) < MAX_FAILOVER_PRIORITY_MS;
+        let priority_ms = MAX_FAILOVER_PRIORITY_MS
+            .max(map.services.len() as u64 / FAILOVER_PRIORITY_SERVICES_PER_MS);
+        let is_deferring =
+            map.has_failover_burst() && now_ms.abs_diff(self.burst_started_at_ms) < priority_ms;
         let scan_interval_ms =
             MIN_QUEUE_SCAN_INTERVAL_MS.max(map.index.moves.len() as u64 / SCANNED_MOVES_PER_MS);
         let should_scan = poll_timer(&mut self.queue_scanned_at_ms, scan_interval_ms, now_ms);
