@@ -129,6 +129,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A move never costs a replica](move-protection.md)
 - [A gateway without control asks its peers](peer-routes.md)
 - [A replica must show that a gateway reaches it](replica-probes.md)
+- [A failover in 150 ms](failover-timers.md)
 - [A replica changes its address](replica-readdress.md)
 - [Recovering without an operator](unattended-recovery.md)
 - [Powering off a host that died with a gateway](fence-command.md)

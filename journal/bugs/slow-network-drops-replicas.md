@@ -37,6 +37,8 @@ Each cell is dropped replicas and failovers.
 | With the new timeouts, but still with cause 1 | 2, 4 | 7, 0 |
 | With both | **0, 0** | 4, 1 |
 
+With seeds 2 and 3, stalls of hosts replaced 13 and 6 instances in 0.4.0, and 5 and 0 now.
+
 **The first long stall of a whole host in a quiet cluster still looks like its death,** and costs the instances on that host. The three hosts have five or six each.
 
 The costs: a paused process on a live host stalls its clients for 1.3 s instead of 0.35, and two hosts that lose only each other for 1.9 s instead of 1.4. One host with late
@@ -47,6 +49,7 @@ heartbeats lengthens every failover in the cluster.
 - We blamed the remaining replacements of the second row on the agent's deadline. A trace showed that the leader had confirmed none of them, which led to cause 1. The
   deadline still counts the peer's round trip through control now, because a slow commit would use it up.
 - A holder that can only send restarts its replica's timeout with each checkpoint, and 6 of 100 seeds missed their bound. A query now makes the replica probe.
+- Two seeded bugs in the detectors now caused only queries, which no check counted. The simulator counts them now.
 - An evacuation that joined an open query waited for a silence that never came.
 
 ## Tests
