@@ -13,6 +13,7 @@ import sys
 import tempfile
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -35,7 +36,7 @@ def list_protected_services(cluster: Cluster) -> list[Any]:
         service = cluster.run_json("service", "get", name)
         return None if service["unprotected_reason"] else service
 
-    return [wait_until(lambda name=name: get_service(name), "a replica") for name in SERVICE_NAMES]
+    return [wait_until(partial(get_service, name), "a replica") for name in SERVICE_NAMES]
 
 
 def list_instances(services: list[Any]) -> list[Any]:
