@@ -113,6 +113,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Control nodes under a reconnection storm](control-overload.md)
 - [Control throughput and watch fan-out](control-throughput.md)
 - [Control at five fleets](control-scale.md)
+- [Control in the loss of a zone](control-zone-loss.md)
 - [A control node's memory in the soak](control-memory.md)
 - [The control node's imports](control-modules.md)
 - [Changing the control plane's formats after a release](stored-formats.md)

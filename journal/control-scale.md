@@ -47,7 +47,9 @@ The pause between plans and the deferred snapshot were not measured by themselve
 and liveness check (in hosts), the balancing round, two light passes of the status, the start of a policy round (0.6 s on the busy machine) and
 the encoding of a snapshot (0.3 s).
 
-## The zone's loss at five fleets is unsolved
+## The zone's loss at five fleets
+
+[A later entry](control-zone-loss.md) has the solution.
 
 For 20 to 30 s the two remaining nodes served no failover. Their read barriers timed out, so they ended their watches. In a profile of the
 second and third seconds, the instances' threads used 5 cores, Raft 0.8, and the whole machine about 22. I see two causes in the code:
@@ -58,6 +60,6 @@ second and third seconds, the instances' threads used 5 cores, Raft 0.8, and the
 | attempt | result |
 |---|---|
 | [Readers wait on their thread](../experiments/control-blocking-readers.patch) for up to 250 ms. A node has 512 reports in flight, and a host's keepalives share a phase. Launches wait 4 s instead of 2. | 4,000 services: p99 2.00 and 1.84 s. 10,000: 2.97 s. At 20,000 all three runs stalled before the zone's loss, two of them while the services were created. Probably a reader that has timed out gets the lock while all threads wait behind the next writer. |
-| [The same, but readers never queue](../experiments/control-retrying-readers.patch), and try again after 1 to 16 ms. | Not measured. It cannot stall in that way, and is the next thing to try. |
+| [The same, but readers never queue](../experiments/control-retrying-readers.patch), and try again after 1 to 16 ms. | It cannot stall in that way. In three runs the p99 was 19 to 20 s, all were protected after 26 s, and `status` answered within 2 s. |
 
 A zone's loss needs about 40,000 log entries before its last promotion, and the election takes 1.1 s. So 2 s also needs reports in batches.
