@@ -80,6 +80,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Merging the small writes of a link](link-write-merging.md)
 - [io_uring for small messages, and epoll for everything else](io-uring.md)
 - [The cost of the TLS path](tls-path-cost.md)
+- [The cost of the UDP path, and of TLS in release 0.5.0](udp-path-cost.md)
 - [An instance's cost for each message, and the stall at production traffic](instance-cost.md)
 - [One latency budget, and why capacity did not rise](latency-budget.md)
 - [One link for a service's TCP and QUIC clients](link-sharing.md)
