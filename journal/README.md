@@ -174,6 +174,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The lifetime of the sidecar's child](sidecar-child.md)
 - [One state machine for the sidecar's child](sidecar-state-machine.md)
 - [The sidecar's CPU time for each message](sidecar-cpu-time.md)
+- [The CPU time of a forwarded message, against nginx](forward-cost.md)
 - [Asynchronous code in the Python and TypeScript libraries](async-libraries.md)
 - [Adapters move as process images](adapter-images.md)
 - [Adapters for Socket.IO, ws and ASGI](adapters.md)
