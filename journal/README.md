@@ -32,6 +32,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A process image through the existing handover, and the baseline for images](image-handover.md)
 - [The working directory of a process image](image-working-directory.md)
 - [The files that a process image writes outside its working directory](image-host-files.md)
+- [The pause of an image](image-pause.md)
 - [A program that outpaces its link](image-convergence.md)
 - [Which hosts can take a process image](image-placement.md)
 - [Faults in the move of a process image](image-faults.md)
