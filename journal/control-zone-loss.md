@@ -52,6 +52,9 @@ So the batches and the client account for the gain. The removal of copies and th
 shorten the serial part: without the first, an election doubles the loss reports in the log, and without the second, a reader that is not scheduled stops the map.
 The shared keepalives saved no CPU either (1.1 to 1.2 cores a node with and without the shared task), and were removed.
 
+On 12 cores of a machine with a load average of 100, one pair of runs with 8,000 services had a p99 of 22.2 s before and 8.4 s after, and a slowest `status` of 20.4 and 2.0 s. In the first five seconds control served
+3,829 calls with reports and 9,927 new watches before, and 11,543 and 5,059 after. The simulated fleet took over two thirds of the CPU time. At a load average of 150, the changed build did not protect those services within 45 s of their creation.
+
 A second step was measured only as a whole: the lock is taken once for a batch of heartbeats, gateways' watches use deferred reads, plans pause twice as long in a burst,
 the repair waits for up to 5 s instead of 2 at this size, and an instance does not probe its agent while control is known to be busy.
 
