@@ -1,6 +1,11 @@
 //! The holder's part of a replica's checkpoints, and the copy of the tunnels that a replica keeps.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    net::SocketAddr,
+    sync::Arc,
+    time::Instant,
+};
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -33,6 +38,8 @@ pub struct TunnelCopies<T> {
     settings: Arc<Settings>,
     header: Option<Header>,
     tunnels: BTreeMap<TunnelId, (Owner, Tunnel<T>)>,
+    /// The tunnels of the last changes. It is a field to keep its allocation.
+    listed_ids: Vec<TunnelId>,
 }
 
 impl<T> Holder<T> {
@@ -125,7 +132,7 @@ impl<T: Serialize> Holder<T> {
 impl<T> Default for TunnelCopies<T> {
     fn default() -> Self {
         let settings = Arc::new(Settings::new(Budget::for_instance(0)));
-        Self { settings, header: None, tunnels: BTreeMap::new() }
+        Self { settings, header: None, tunnels: BTreeMap::new(), listed_ids: Vec::new() }
     }
 }
 
@@ -134,15 +141,26 @@ impl<T: Serialize + DeserializeOwned> TunnelCopies<T> {
     pub fn apply_changes(&mut self, mut input: &[u8], now: Instant) -> Result<(), CheckpointError> {
         let (header, tunnel_count): (Option<Header>, usize) = take_decoded(&mut input)?;
         self.header = header.or(self.header.take());
-        let mut previous_tunnels = std::mem::take(&mut self.tunnels);
+        self.listed_ids.clear();
         for _ in 0..tunnel_count {
             let (id, owner) = take_decoded(&mut input)?;
-            let mut tunnel = match previous_tunnels.remove(&id) {
-                Some((_, tunnel)) => tunnel,
-                None => Tunnel::new(id, Side::Instance, Arc::clone(&self.settings), now),
+            let (_, tunnel) = match self.tunnels.entry(id) {
+                Entry::Occupied(entry) => {
+                    let copy = entry.into_mut();
+                    copy.0 = owner;
+                    copy
+                }
+                Entry::Vacant(entry) => {
+                    let settings = Arc::clone(&self.settings);
+                    entry.insert((owner, Tunnel::new(id, Side::Instance, settings, now)))
+                }
             };
             tunnel.apply_changes(&mut input)?;
-            self.tunnels.insert(id, (owner, tunnel));
+            self.listed_ids.push(id);
+        }
+        if self.tunnels.len() != tunnel_count {
+            self.listed_ids.sort_unstable();
+            self.tunnels.retain(|id, _| self.listed_ids.binary_search(id).is_ok());
         }
         input.is_empty().then_some(()).ok_or(CheckpointError::Malformed)
     }

@@ -96,8 +96,11 @@ impl<T: DeserializeOwned> Tunnel<T> {
         log_chunks.into_iter().for_each(|frames| self.writer.send_encoded(frames));
 
         for (id, change) in changes {
-            let backlog = self.streams.remove(&id).and_then(|stream| stream.backlog);
-            let Some((mut stream, kept_bytes)) = change else { continue };
+            let Some((mut stream, kept_bytes)) = change else {
+                self.streams.remove(&id);
+                continue;
+            };
+            let backlog = self.streams.get_mut(&id).and_then(|stream| stream.backlog.take());
             stream.backlog = Backlog::keep_tail(backlog, kept_bytes, self.writer.now)?;
             self.streams.insert(id, stream);
         }

@@ -25,7 +25,7 @@ pub(super) fn write_change(previous: &[u8], snapshot: &[u8], writer: &mut Record
     payload.len()
 }
 
-pub(super) fn apply_change(snapshot: &mut Vec<u8>, key: u64, payload: Vec<u8>) -> Result {
+pub(super) fn apply_change(snapshot: &mut Vec<u8>, key: u64, payload: &[u8]) -> Result {
     let (prefix_bytes, suffix_bytes) = (key as u32 as usize, (key >> 32) as usize);
     let end_index = snapshot.len().checked_sub(suffix_bytes).filter(|&end| end >= prefix_bytes);
     let end_index = end_index.ok_or(TransferError::UnexpectedRecord(Kind::Snapshot))?;
@@ -34,10 +34,11 @@ pub(super) fn apply_change(snapshot: &mut Vec<u8>, key: u64, payload: Vec<u8>) -
     if total_bytes > MAX_PAYLOAD_BYTES {
         return Err(RecordError::TooLarge(total_bytes).into());
     }
-    match key {
-        0 => *snapshot = payload,
-        _ => drop(snapshot.splice(prefix_bytes..end_index, payload)),
-    }
+    snapshot.resize(snapshot.len().max(total_bytes), 0);
+    snapshot.copy_within(end_index..end_index + suffix_bytes, total_bytes - suffix_bytes);
+    snapshot[prefix_bytes..][..payload.len()].copy_from_slice(payload);
+    snapshot.truncate(total_bytes);
+    snapshot.shrink_to(2 * total_bytes);
     Ok(())
 }
 
@@ -65,7 +66,7 @@ mod tests {
             prop_assert!(payload_bytes < new_range.len() + 2 * BLOCK_BYTES);
             let (mut reader, mut input) = (RecordReader::default(), writer.peek_output());
             if let Some(record) = reader.read_record(&mut input).unwrap() {
-                apply_change(&mut copy, record.key, record.payload.to_vec()).unwrap();
+                apply_change(&mut copy, record.key, record.payload).unwrap();
             }
             prop_assert_eq!(copy, snapshot);
         }
@@ -74,13 +75,13 @@ mod tests {
     #[test]
     fn snapshot_cannot_grow_beyond_the_limit_of_a_record() {
         let mut snapshot = vec![0; MAX_PAYLOAD_BYTES];
-        assert!(apply_change(&mut snapshot, MAX_PAYLOAD_BYTES as u64, vec![1]).is_err());
+        assert!(apply_change(&mut snapshot, MAX_PAYLOAD_BYTES as u64, &[1]).is_err());
     }
 
     #[test]
     fn unchanged_ends_beyond_the_snapshot_are_refused() {
         for key in [5, 5 << 32, 3 << 32 | 2, u64::MAX] {
-            assert!(apply_change(&mut vec![0; 4], key, Vec::new()).is_err());
+            assert!(apply_change(&mut vec![0; 4], key, &[]).is_err());
         }
     }
 }
