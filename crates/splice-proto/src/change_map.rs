@@ -66,6 +66,8 @@ impl<K: Copy + Eq + Hash, V> ChangeMap<K, V> {
     /// first call returns all keys, and starts the tracking.
     pub fn take_changed_keys(&mut self) -> Vec<K> {
         match &mut self.changed_keys {
+            // A drain would clear the set's whole capacity.
+            Some(keys) if keys.is_empty() => Vec::new(),
             Some(keys) => keys.drain().collect(),
             None => {
                 self.changed_keys = Some(FxHashSet::default());

@@ -53,8 +53,8 @@ impl Context {
             || self.holder.has_stream_changes()
     }
 
-    /// Encodes the changes since the last call, or everything on the first.
-    pub(crate) fn encode_stream_changes(&mut self) -> Result<Vec<u8>> {
+    /// Appends the changes since the last call, or everything on the first.
+    pub(crate) fn write_stream_changes(&mut self, output: &mut Vec<u8>) -> Result {
         let is_first = !self.table.streams.is_tracking();
         let (stream_ids, removed_streams) = split_changed_keys(&mut self.table.streams);
         // Otherwise one slow upload would make every checkpoint as large as its message.
@@ -81,9 +81,9 @@ impl Context {
         let keepalive = self.keepalive.create_snapshot(self.now);
         let prefix: Prefix = (removed_timers, removed_queues, continuations);
         let fields = (entries, &removed_ids[..], timers, queues, keepalive);
-        let result = postcard::to_vec(&prefix)
+        let result = postcard::to_extend(&prefix, &mut *output)
             .map_err(TransferError::from)
-            .and_then(|mut output| self.table.write_record(fields, &mut output).map(|()| output));
+            .and_then(|_| self.table.write_record(fields, output));
         for (id, whole_buffer) in whole_buffers {
             if let Some((buffer, _)) = find_growing_buffer(&mut self.table.streams, id) {
                 *buffer = whole_buffer;

@@ -174,10 +174,12 @@ impl<K: Socket> Links<K> {
         let sequence = self.next_sequence();
         (self.is_gated, self.sequence) = (true, sequence);
         for link in holder.links_with_output().collect::<Vec<_>>() {
-            let Some(socket) = self.find_socket(link) else { continue };
+            let key = self.socket_keys.get(&link);
+            let Some(socket) = key.and_then(|key| self.sockets.get_mut(key)) else { continue };
             while holder.has_output(link) {
-                let mut output = Vec::new();
-                socket.write_batch(&mut output, Some(holder));
+                self.write_buffer.clear();
+                socket.write_batch(&mut self.write_buffer, Some(holder));
+                let output = self.write_buffer.clone();
                 let mut reservation = holder.get_log_pool().create_reservation();
                 reservation.grow(output.capacity());
                 socket.held_output.push_back((sequence, output, reservation));
