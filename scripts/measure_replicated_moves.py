@@ -44,9 +44,9 @@ def build_storm_workload(divisor: int) -> str:
     for key in "services", "connections":
         total = sum(map(int, re.findall(rf", {key} = (\d+)", text)))
         text = re.sub(rf"^{key} = \d+", f"{key} = {total}", text, flags=re.MULTILINE)
-    text = re.sub(r"ramp_s = \d+", f"ramp_s = {max(5, 16 // divisor)}", text)
-    text = re.sub(r"duration_s = \d+", "duration_s = 10", text)
-    return re.sub(r"drain_s = \d+", "drain_s = 4", text)
+    text = re.sub(r"ramp_s = \d+", f"ramp_s = {max(5, 12 // divisor)}", text)
+    text = re.sub(r"duration_s = \d+", "duration_s = 8", text)
+    return re.sub(r"drain_s = \d+", "drain_s = 3", text)
 
 
 def build_single_service_workload(megabytes: int) -> str:
