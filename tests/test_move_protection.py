@@ -10,6 +10,7 @@ from typing import Any
 
 from cluster import Cluster, run_dev_cluster, wait_until
 from sidecar_commands import build_python_command, wrap_in_sidecar
+from store_client import run_store
 
 SERVICE = "parts"
 
@@ -63,6 +64,27 @@ def test_large_state_keeps_its_replica(isolated_cluster: Cluster) -> None:
         # which a loaded machine could reach.
         for _ in range(2):
             check_move_keeps_replica(isolated_cluster, check_reply, "--force")
+
+
+def test_replica_has_stable_parts_after_a_move_and_a_wrong_declaration_is_repaired(
+    isolated_cluster: Cluster,
+) -> None:
+    def check_state() -> None:
+        assert client.call("verify") == "ok"
+
+    cluster = isolated_cluster
+    with run_store(cluster, SERVICE, "--state-mib=4", "--dirty-share=0") as client:
+        cluster.run_command("service", "update", SERVICE, "--replicas=1")
+        check_move_keeps_replica(cluster, check_state, "--force")
+
+        client.call("fault rewrite")
+        cluster.run_command("move", SERVICE, "--force")
+        wait_until(lambda: int(client.call("parts")) >= 2 * 256, "two comparisons of each part")
+        client.call("fault none")
+        holder = cluster.get_holder(SERVICE)
+        os.kill(holder["pid"], signal.SIGKILL)
+        cluster.wait_for_new_holder(SERVICE, holder)
+        check_state()
 
 
 def test_slow_parts_abort_a_move_and_a_forced_one_keeps_the_replica(

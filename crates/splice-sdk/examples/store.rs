@@ -7,7 +7,8 @@
 //! | `verify` | `ok` if every page holds what was last written to it |
 //! | `alarm MILLISECONDS` | `alarm`, after that delay |
 //! | `ticks` | how often a background thread has called through the mailbox |
-//! | `fault snapshot\|restore\|crash\|hang\|omit\|none` | the command; later moves fail in that way |
+//! | `parts` | how many parts this process has serialized |
+//! | `fault snapshot\|restore\|crash\|hang\|omit\|rewrite\|none` | the command; later moves fail in that way |
 //! | anything else | the command |
 
 use std::{
@@ -50,6 +51,7 @@ struct Store {
     /// Each page repeats the number of the write that last changed it.
     pages: Vec<[u8; PAGE_BYTES]>,
     next_write_time: Instant,
+    serialized_part_count: u64,
 }
 
 /// The small part of the state, which every snapshot carries.
@@ -63,10 +65,14 @@ struct Summary {
 }
 
 impl Store {
-    fn write_page(&mut self, context: &mut Context, index: usize) {
+    fn rewrite_page(&mut self, index: usize) {
         self.summary.write_count += 1;
         self.summary.number_sum += self.summary.write_count - read_number(&self.pages[index]);
         self.pages[index].as_chunks_mut().0.fill(self.summary.write_count.to_le_bytes());
+    }
+
+    fn write_page(&mut self, context: &mut Context, index: usize) {
+        self.rewrite_page(index);
         if self.arguments.transfer == TransferMode::Parts {
             context.mark_dirty(index as u64);
         }
@@ -98,6 +104,7 @@ impl Service for Store {
     }
 
     fn snapshot_part(&mut self, key: u64, output: &mut Vec<u8>) -> Result<bool> {
+        self.serialized_part_count += 1;
         output.extend_from_slice(&self.pages[key as usize]);
         Ok(true)
     }
@@ -106,6 +113,10 @@ impl Service for Store {
         let page = self.pages.get_mut(key as usize).ok_or("the page is beyond --state-mib")?;
         *page = part.unwrap_or_default().try_into()?;
         Ok(())
+    }
+
+    fn has_stable_parts(&self) -> bool {
+        true
     }
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
@@ -126,6 +137,8 @@ impl Service for Store {
             "restore" => return Err("injected restore fault".into()),
             "crash" => std::process::exit(1),
             "hang" => thread::sleep(Duration::MAX),
+            // This contradicts `has_stable_parts`.
+            "rewrite" => self.rewrite_page(0),
             _ => {}
         }
         (0..)
@@ -147,6 +160,7 @@ impl Service for Store {
             ("verify", _) if self.is_consistent() => send_reply(context, stream, "ok"),
             ("verify", _) => send_reply(context, stream, "corrupt"),
             ("ticks", _) => send_reply(context, stream, &self.summary.tick_count.to_string()),
+            ("parts", _) => send_reply(context, stream, &self.serialized_part_count.to_string()),
             ("alarm", delay) => match delay.parse() {
                 Ok(delay) => context.set_timer(stream.0, Duration::from_millis(delay)),
                 Err(error) => send_reply(context, stream, &error.to_string()),
@@ -190,5 +204,11 @@ fn main() -> Result {
     });
     let pages = vec![[0; PAGE_BYTES]; (arguments.state_mib << 20) / PAGE_BYTES];
     let summary = Summary::default();
-    Ok(runtime.run(Store { arguments, summary, pages, next_write_time: Instant::now() })?)
+    Ok(runtime.run(Store {
+        arguments,
+        summary,
+        pages,
+        next_write_time: Instant::now(),
+        serialized_part_count: 0,
+    })?)
 }
