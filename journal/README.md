@@ -130,6 +130,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Probes between a holder and its replica](replica-liveness.md)
 - [Replicas on a congested network](replica-congestion.md)
 - [A move never costs a replica](move-protection.md)
+- [The stall and the CPU time of replicated moves](replicated-move-stall.md)
 - [A gateway without control asks its peers](peer-routes.md)
 - [A replica must show that a gateway reaches it](replica-probes.md)
 - [A failover in 150 ms](failover-timers.md)
