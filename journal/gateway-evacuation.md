@@ -107,5 +107,6 @@ the probes' p99 over the whole run was 32 ms instead of 7 to 13. The target of 2
 ### Smaller ones
 
 - `--address IP`, to give one address back, needs tunnels that do not mix addresses: a `BackendClass` for each adopted address.
-- A tunnel with thousands of clients stalls them all. Opening a new tunnel for every 256 clients would bound that, and cost links.
+- A tunnel with thousands of clients stalls them all. A limit of 128 TCP clients for each tunnel cut the p99 from 44 to 19 ms, in one run each. It also raised the link packets
+  for each message from 0.51 to 0.61, at all times, so only [QUIC tunnels have a limit](quic-transfer.md#the-stall-at-15000-clients).
 - Each batch waits for the target's link handshakes. The target could dial them while it stages.

@@ -69,6 +69,28 @@ The profile had no peak: `malloc` and `free`, page faults of the new heap, and t
 | The evacuation's check uses up to 8 other threads | It keeps the check, which lets a target refuse a batch before the commit. |
 | Each entry is boxed at once | A growing vector copied kilobytes for each client, into new pages. |
 
+Each row is one run of a release build with timing logs, on an idle machine with 32 vCPUs. All rows have the last four changes, which were not measured apart.
+No run had a wrong byte. An export took 20 µs a client, and an import 43 to 49.
+
+| operation | limit of a tunnel | clients imported in a turn | stall p50 / p99 / max, ms | turns over 10 ms | link packets per message |
+|---|---|---|---|---|---|
+| Upgrade | None | All | 8.7 / 158 / 248 | 372 | 0.42 |
+| | None | 32 | 5.0 / 114 / 155 | 15 | 0.42 |
+| | **256 (chosen)** | **All** | 5.3 / 33 / 74 | 119 | 0.47 |
+| | 256 | 32 | 4.6 / 34 / 135 | 12 | 0.47 |
+| | 128 | All | 5.2 / 24 / 87 | 31 | 0.52 |
+| Evacuation | **256 (chosen)** | **All** | 16 / 877 / 1,221 | 222 | 0.50 |
+| | 256 | 32 | 16 / 1,737 / 2,425 | 99 | 0.50 |
+| | 128 | All | 148 / 3,654 / 7,602, with 4 failed dials | 63 | 0.53 |
+
+So the limit is the whole gain in an upgrade: the other four changes alone left the p99 where it was. It costs 12% more link packets on this workload, and 128 would cost 24%.
+Importing over several turns (`experiments/quic-sliced-import.patch`) frees the bystanders, but lengthens the tunnel's own stall, and leaves the p99.
+
+**The evacuation is unsolved.** Its stalls are far longer than any turn, and longer than the 119 to 167 ms that were measured earlier, on another occasion. The old code was not
+run beside these, so a regression is not excluded. With 2,000 clients and a limit scaled to 68, on a busy machine, the p99 fell from 69 to 31 ms in one run each.
+There the source's evacuation thread used 17% of a core, which extrapolates to more than a core at 15,000. That thread reads each packet from the TAP device, injects it for a worker,
+gets it back, and sends it to the target. The batches wait in the same queue, so each further batch would prolong the overload. Letting QUIC packets bypass the TAP device is untried.
+
 We rejected two designs by reasoning. Importing in other threads would leave the connections in heaps that no worker reuses. Copying idle connections ahead of the freeze would put two copies of a key in use.
 
 ## Traps
