@@ -33,7 +33,7 @@ With the declaration switched off it gave 313 ms at 512 MB in one run, so this g
 | state | before | after |
 |---|---|---|
 | 1 MB | 25, 21, 31 | 18, 23, 23 |
-| 64 MB | 40, 49, 63 | 21, 60, 23 |
+| 64 MB | 40, 49, and 63 in an invalid run | 21, 60, 23 |
 | 512 MB | 202, 211, 264 | 27, 47, 37 |
 
 ## The CPU time
