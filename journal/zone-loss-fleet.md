@@ -69,3 +69,8 @@ A timer alone cannot tell a slow path from a dead peer. A holder should drop its
 Until then, a replica that was replaced while its host lived could be kept until its successor has a checkpoint, but it is stale once the holder has sent ungated output, so it would not have saved this service.
 
 [A replacement now needs that evidence](bugs/slow-network-drops-replicas.md), or a much longer silence.
+
+## The second question
+
+Do [replacement on evidence](failover-timers.md) and batched reports keep live replicas on that network, and so every service's state? Stalled processes
+on one machine [reproduce the drops](../experiments/slow_hosts.py), but not the congestion that each new copy adds. The same machines and workload answer it, so that the two runs compare.
