@@ -86,9 +86,15 @@ No run had a wrong byte. An export took 20 µs a client, and an import 43 to 49.
 So the limit is the whole gain in an upgrade: the other four changes alone left the p99 where it was. It costs 12% more link packets on this workload, and 128 would cost 24%.
 Importing over several turns (`experiments/quic-sliced-import.patch`) frees the bystanders, but lengthens the tunnel's own stall, and leaves the p99.
 
-**The evacuation is unsolved.** Its stalls are far longer than any turn, and longer than the 119 to 167 ms that were measured earlier, on another occasion. The old code was not
-run beside these, so a regression is not excluded. With 2,000 clients and a limit scaled to 68, on a busy machine, the p99 fell from 69 to 31 ms in one run each.
-There the source's evacuation thread used 17% of a core, which extrapolates to more than a core at 15,000. That thread reads each packet from the TAP device, injects it for a worker,
+**The evacuation of 15,000 is unsolved.** Its stalls are far longer than any turn. We feared a regression, and so alternated the old and the new code, twice each, in builds without LTO:
+
+| QUIC clients | load average | old p99, ms | new p99, ms |
+|---|---|---|---|
+| 8,000 | 40 to 130 | 141, 112 | 72, 32 |
+| 15,000 | 19 to 27 | 1,729, 239 | 2,114 with 2 failed dials, 87 |
+
+Both versions collapse in some runs at 15,000. With 2,000 clients the source's evacuation thread used 17% of a core, which extrapolates to more than a core there.
+That thread reads each packet from the TAP device, injects it for a worker,
 gets it back, and sends it to the target. The batches wait in the same queue, so each further batch would prolong the overload. Letting QUIC packets bypass the TAP device is untried.
 
 We rejected two designs by reasoning. Importing in other threads would leave the connections in heaps that no worker reuses. Copying idle connections ahead of the freeze would put two copies of a key in use.
