@@ -64,6 +64,19 @@ the repair waits for up to 5 s instead of 2 at this size, and an instance does n
 120 for `status`, 146 for `top`, 267 for `service list`, 201 for the dashboard's data, 255 with a search, and 5 for the metrics. `move` took 732 ms, of which 500 are the simulation's delays.
 None needed a fix at that size. The dashboard computed the load of every service under the scheduler's lock to show 100, and now computes only those.
 
+## On another machine
+
+Two runs of an ordinary release build with both steps, with `--timeout 45`, on a virtual machine with 32 cores. Its CPUs waited 607 and 446 s for their host, against 3,033 and 2,585 s of CPU time.
+The simulated fleet took about 20 cores. The runs do not tell whether the machine or the second step caused the difference from 5 s.
+
+| options | failover p50, p99 | protected | live hosts marked silent |
+|---|---|---|---|
+| `--duration 6` | 10.9, 14.1 s | 38.6 s | 0 |
+| `--commands --duration 18` | 14.2, 21.4 s | 38.9 s | **3** |
+
+Neither had a needless failover or a takeover. With 20,000 services, the commands' medians were 914 ms for `status`, 635 for `service list`, 630 for `service get`, 303 for `host list`, 665 for `top`,
+1,011 for `move`, 545 for the dashboard, 526 with a search, and 7 for the metrics.
+
 ## What remains
 
 - The target of 2 s is missed. To reach it, a host's instances would have to share one watch and one call for their reports. That divides the calls by seven, but moves the choice of node into the agent.

@@ -30,3 +30,21 @@ most of its 4,000 pairs would report again and again.
 | Ask the host's kernel, from the peer and two gateways | The agent's heartbeat already excludes a starved instance. A stalled machine has a silent kernel too. |
 | A closed connection as evidence | It helps only if the processes die and the kernel lives. A live agent reports that exit at once anyway. |
 | The deposed holder becomes the replica | It would make a needless failover cheap, and so allow the patch. |
+
+## Under saturation
+
+`splice bench run --quick --steering affinity` ran `production-host-loss.toml` on 32 virtual cores, shortened to 23 s with a drain of 4 s: one host crashes at 12 s, and one pauses for 4 s at 17 s.
+The peak is the leader's peak delay of heartbeats around the faults.
+
+| build | CPUs' wait for their host, s | peak, ms | storm p99, ms | recovery p99, ms | needless failovers | late recoveries | valid |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 297 | | 5,669 | 1,073 | | 2 | No, and 848 resets |
+| With the second observer | 43 | 36–48 | 268 | 1,524 | 0 | 24 | No: lag 5.3 ms |
+| The same | 45 | 33–43 | 201 | 852 | 0 | 55 | Yes |
+| The same | 184 | 237–313 | Not kept | 2,933 | Not kept | Some | No |
+
+The run of 0.4.0 was starved, so it is no baseline. Its earlier figure on the whole workload is 590 ms, so **this is probably a regression.** Two things are unexplained:
+
+- In the second row the peak allowed a timeout under 200 ms, yet the services of one move had a median stall of 1,253 ms. That matches the default timeout, so the leader probably did not confirm their queries.
+- Every run failed gate 5 by its late recoveries: messages that arrived over 2 s after their service had left the host. All that we saw belong to the paused host. The shortened
+  schedule has not run on an earlier build under the same conditions, so we do not know whether the schedule, this change or another causes them.
