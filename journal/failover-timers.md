@@ -45,6 +45,6 @@ The peak is the leader's peak delay of heartbeats around the faults.
 
 The run of 0.4.0 was starved, so it is no baseline. Its earlier figure on the whole workload is 590 ms, so **this is probably a regression.** Two things are unexplained:
 
-- In the second row the peak allowed a timeout under 200 ms, yet the services of one move had a median stall of 1,253 ms. That matches the default timeout, so the leader probably did not confirm their queries.
+- In the second row the peak allowed a timeout under 200 ms, yet the services of one move had a median stall of 1,253 ms. That matches both the default timeout of an unconfirmed query, and a pair's own longest timeout with its answer delay (1,258 ms), which 0.4.0 has too.
 - Every run failed gate 5 by its late recoveries: messages that arrived over 2 s after their service had left the host. All that we saw belong to the paused host. The shortened
   schedule has not run on an earlier build under the same conditions, so we do not know whether the schedule, this change or another causes them.
