@@ -72,5 +72,33 @@ Until then, a replica that was replaced while its host lived could be kept until
 
 ## The second question
 
-Do [replacement on evidence](failover-timers.md) and batched reports keep live replicas on that network, and so every service's state? Stalled processes
+Do [replacement on evidence](bugs/slow-network-drops-replicas.md) and batched reports keep live replicas on that network, and so every service's state? Stalled processes
 on one machine [reproduce the drops](../experiments/slow_hosts.py), but not the congestion that each new copy adds. The same machines and workload answer it, so that the two runs compare.
+
+## The second run
+
+One run, seed 1, of a release build of `291ba843`, on the same shape of 166 machines, for 7 minutes. It was valid. **The replicas held, but the run still failed gates 3 and 5.**
+
+| figure | first run | second run | target |
+|---|---|---|---|
+| Resets by a replicated service's lost state | 729 | 0 | 0 |
+| Needless failovers | 126 of 1,446 | 0 of 1,325 | 0 |
+| Unexcused resets | 26,664 | **50,795** | 0 |
+| Recovery of clients on live gateways, p50; p99 | 111 ms; 5.3 s | 104 ms; **33 s** | p99 1.5 s |
+| The lost gateways' clients, from their first retry, p50; p99 | 131 ms; 10.7 s | 136 ms; **19 s** | p99 2 s |
+| Longest time without a replica | 27.8 s | 20.4 s | 120 s |
+| Moves of replicated services, and their retries | 500, 40 | 500, 165 | |
+| Moves of unmodified servers, and their retries | 60 | 60, 14 | |
+
+Control had logged every failover 2.4 s after the election. We did not collect its records of lost state, so the first row rests on the clients' resets alone.
+
+Of the resets, 50,069 are the generator's own, after 5 s without a reply, and 726 are failed dials. So the clients' tail became worse, and we do not know why. Two explanations fit:
+
+- **The network and the machines.** The 27 surviving gateways had 3,000 to 77,000 retransmitted segments each, and up to 141 s of stolen time. Links to live hosts timed out. The first
+  timeouts of every large class of resets were on one gateway. Clients that do not move stalled for 8.5 s at p99.
+- **The batches.** All 1,325 failovers now commit together, so every gateway dials all promoted replicas at once, while a third of the clients reconnect. The first run spread that over 1.7 s.
+
+Pacing the repair's copies and the reconnects would tell the two apart, and is untried.
+
+Four machines ran Linux 6.18, and the others 7.3. A move from the newer kernel to the older was refused, because the older vDSO lacks `__vdso_futex_robust_list64_try_unlock`.
+Those services moved on a retry to another host. The processors were again all AMD EPYC.
