@@ -240,6 +240,14 @@ impl ServiceRecord {
         instances.iter().all(|it| it.pid.is_some() && it.supports_move_protection())
     }
 
+    /// Records the next replica's request for its promotion, so that an isolated target cannot drop it
+    /// after the move. The reporter may discard the copy that follows the move as a repetition.
+    pub(super) fn record_early_promotion_request(&mut self, cluster: &Cluster) {
+        if let Some(replica) = &mut self.replication.next_replica {
+            replica.promotion_requested_at_ms = cluster.is_version_5().then_some(cluster.time_ms);
+        }
+    }
+
     /// Replaces the source's replica with the target's, because the source has released.
     pub(super) fn replace_replica(&mut self, cluster: &Cluster) {
         if !cluster.is_version_4() {
@@ -254,9 +262,12 @@ impl ServiceRecord {
         }
         self.drop_replica();
         match self.replication.next_replica.take() {
-            Some(ReplicaRecord { placement, .. }) => {
-                let replica = ReplicaRecord::new(placement, ReplicaState::InSync, cluster);
-                self.replication.replica = Some(ReplicaRecord { is_unconfirmed: true, ..replica });
+            Some(ReplicaRecord { placement, promotion_requested_at_ms, .. }) => {
+                self.replication.replica = Some(ReplicaRecord {
+                    is_unconfirmed: true,
+                    promotion_requested_at_ms,
+                    ..ReplicaRecord::new(placement, ReplicaState::InSync, cluster)
+                });
             }
             // The target may wait for a next replica that was dropped during the grant.
             None => self.replication.dropped_epoch = self.last_epoch,

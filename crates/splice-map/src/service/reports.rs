@@ -142,6 +142,8 @@ impl ServiceRecord {
             InstanceReport::HolderLost { epoch } => {
                 if self.is_replica(instance_id) {
                     self.request_promotion(epoch, cluster);
+                } else if self.is_next_replica(instance_id) {
+                    self.record_early_promotion_request(cluster);
                 }
             }
             InstanceReport::ReplicaQueryDeferred { query, is_isolated } => {

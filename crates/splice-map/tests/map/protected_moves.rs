@@ -186,3 +186,35 @@ fn ready_target_is_abandoned_once_its_host_is_silent() {
     (0..5_000 / TICK_MS).for_each(|_| run_step(&mut fleet, |_, _| true));
     assert_contains(fleet.get_move(move_id).reason, "the agent of host h2 is silent");
 }
+
+#[test]
+fn isolated_target_cannot_drop_a_replica_that_has_asked_for_its_promotion() {
+    for is_request_early in [false, true] {
+        let mut fleet = create_fleet(3, LARGE_POOL);
+        let source_id = fleet.get_holder("s0").instance_id;
+        fleet.request_move(build_move("s0"));
+        while fleet.get_instance_view(source_id).route.unwrap().pending.is_none() {
+            run_step(&mut fleet, |_, _| true);
+        }
+        let replica = fleet.get_instance_view(source_id).next_replica.unwrap();
+        let request = InstanceReport::HolderLost { epoch: replica.epoch };
+        if is_request_early {
+            fleet.report(replica.instance_id, request.clone());
+        }
+        while fleet.get_holder("s0").instance_id == source_id {
+            run_step(&mut fleet, |_, it| it.instance_id != replica.instance_id);
+        }
+        if !is_request_early {
+            fleet.report(replica.instance_id, request);
+        }
+        let target_id = fleet.get_holder("s0").instance_id;
+        let reason = "it is silent".to_owned();
+        fleet.report(target_id, InstanceReport::ReplicaLost { epoch: replica.epoch, reason });
+        let query = fleet.get_instance_view(target_id).replica_query.unwrap();
+        fleet.report(target_id, InstanceReport::ReplicaQueryDeferred { query, is_isolated: true });
+        assert_eq!(fleet.get_instance_view(target_id).replica, Some(replica), "{is_request_early}");
+        fleet.report(replica.instance_id, InstanceReport::ReplicaQueryAnswered { query });
+        fleet.tick_for(3_200);
+        assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
+    }
+}
