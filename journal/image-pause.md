@@ -44,12 +44,31 @@ A mapping that appears there after the last round still costs the walk. So does 
 
 | change | gain by itself |
 |---|---|
-| A round reuses the last `smaps` while `maps` is equal. | The shortest round fell from about 40 to 4 ms, so less changes before the pause, and fewer rounds stop the server. |
+| A round reuses the last `smaps` while `maps` is equal. | The shortest round fell from about 40 to 4 ms, so less changes before the pause. The number of stops hardly fell. |
 | The `fdinfo` of a large epoll instance stays open. A new file is formatted again at each doubling of its buffer. | 2.8 to 1.1 ms of CPU time for 2,000 entries with warm caches. |
 | A round reuses the options of known connections. | 7 or more of its calls for each. Not timed alone. |
 | Workers take 32 descriptors at a time instead of 128, and the old table is freed after the last record. | Not timed alone. |
 
 Reading `fdinfo` after the server resumes was rejected: the kernel holds the instance's mutex meanwhile, so `epoll_wait` would stall as long.
+
+## The result
+
+`workloads/image-move.toml` on an idle 32-core EPYC, in alternating runs of ten moves before and after all these changes. The steps are medians, in ms:
+
+| figure | before | after |
+|---|---|---|
+| Stall p50 | 30.0, 35.1, 27.8 | 18.0, 19.2, 18.9 |
+| Stall p99 | 41.2, 49.9, 38.4 | 27.1, 26.6, 27.6 |
+| Pause | 27.4, 34.4, 25.0 | 14.9, 16.2, 16.2 |
+| From the stop until the memory is sent | 21.5, 25.4, 19.5 | 6.9, 8.3, 7.1 |
+| From the stop until threads and descriptors are read | 20.2, 20.8, 17.8 | 7.7, 8.3, 8.1 |
+| A round's stop | 10.9, 11.6, 10.9 | 7.9, 8.0, 7.8 |
+
+The threads' step had ended with `smaps` each time, probably because it needs the address space's lock too. **The pause of 15 ms is missed narrowly, and that of 5 by a factor of three.**
+After the scans, the descriptor table takes 3 ms, and the target and the handover 4. Neither scan costs only what has changed yet. More workers, and a table that is not rebuilt, are untried.
+
+`workloads/image-storm.toml` ran once, at a load average of 60, and before a round positioned the cursors again. It passed every gate, with a stall p99 of 44, 57 and 79 ms
+for heaps of 50, 200 and 500 MB, and of 15 ms for bystanders.
 
 ## Between moves
 
