@@ -372,9 +372,11 @@ def blocked_timeout_before_a_reuse_of_its_descriptor() -> Case:
     while not Path(f"/proc/self/task/{call.tid}/syscall").read_text().startswith("7 "):
         time.sleep(0.001)
     other_sender.send(b"other")
-    os.dup2(other_receiver.fileno(), receiver.fileno())
-    sender.send(b"abc")
-    assert call.get_result() == -errno.EINTR, call.get_result()
+    # The thread may still be at the entry of the `poll`, which then does not hold the socket.
+    with receiver.dup():
+        os.dup2(other_receiver.fileno(), receiver.fileno())
+        sender.send(b"abc")
+        assert call.get_result() == -errno.EINTR, call.get_result()
     assert other_receiver.recv(9) == b"other"
 
 
