@@ -41,6 +41,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [One thread traces a forwarded server for all its life](image-call-tracing.md)
 - [A ptrace stop must not end a blocking call](image-blocking-calls.md)
 - [Watches, named sockets, direct I/O and System V IPC in an image](image-ipc.md)
+- [Replicas of unmodified servers, which are not built](image-replicas.md)
 
 ## Gateways
 
