@@ -1,12 +1,13 @@
 //! Starts the server, in its own namespaces if the host allows that.
 
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsFd,
     rc::Rc,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use socket2::{Domain, Socket, Type};
 use splice_image::{Program, check_host_support};
 use splice_namespace::Namespaces;
 
@@ -62,7 +63,7 @@ impl Server {
         control_addresses: &[SocketAddr],
     ) -> Result<Self> {
         if address.port() == 0 {
-            address = TcpListener::bind(address)?.local_addr()?;
+            address.set_port(find_free_port(address)?);
         }
         let port = address.port().to_string();
         for argument in &mut arguments.command {
@@ -105,5 +106,25 @@ impl Server {
 
     fn describe_start(&self) -> String {
         format!("listen on {}", self.connector.address())
+    }
+}
+
+/// Returns a port that is free on every IP of the family of `address`, because most servers bind all.
+fn find_free_port(address: SocketAddr) -> Result<u16> {
+    let wildcard: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.bind(&SocketAddr::new(wildcard, 0).into())?;
+    Ok(socket.local_addr()?.as_socket().context("the socket has no IP address")?.port())
+}
+
+#[test]
+fn free_port_is_not_in_use_on_another_ip() {
+    let bind_listener = |_| std::net::TcpListener::bind("127.0.0.2:0").unwrap();
+    let listeners: Vec<_> = (0..400).map(bind_listener).collect();
+    let used_ports: Vec<_> = listeners.iter().map(|it| it.local_addr().unwrap().port()).collect();
+    for _ in 0..1000 {
+        let port = find_free_port((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        assert!(!used_ports.contains(&port), "port {port} is in use");
     }
 }
