@@ -109,7 +109,13 @@ mod tests {
     use crate::{session::ClientLabel, telemetry::FaultScope, time::SECOND, workload::Protocol};
 
     fn build_fault(kind: FaultKind, duration: Micros) -> FaultRecord {
-        let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
+        let scope = FaultScope {
+            kind,
+            gateways: vec![0],
+            services: Vec::new(),
+            share: 0.0,
+            pids: Vec::new(),
+        };
         FaultRecord { id: 0, scope, interval: Interval { start: SECOND, end: SECOND + duration } }
     }
 

@@ -42,7 +42,13 @@ impl Scenario {
 
     /// Adds a fault on gateway 0 from 10 s to 11.5 s.
     fn with_fault(mut self, kind: FaultKind) -> Self {
-        let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
+        let scope = FaultScope {
+            kind,
+            gateways: vec![0],
+            services: Vec::new(),
+            share: 0.0,
+            pids: Vec::new(),
+        };
         let id = self.aggregate.begin_fault(scope, 10 * SECOND).id;
         self.directives.push(Directive::Fault(self.aggregate.end_fault(id, 11_500 * MILLISECOND)));
         self
@@ -112,7 +118,13 @@ fn fault_reaches_only_the_services_that_it_can_affect() {
     let mut state = shared_state.lock();
     for (gateways, services) in [(vec![], vec![1]), (vec![0], vec![])] {
         let kind = FaultKind::HostCrash;
-        let id = state.begin_fault(FaultScope { kind, gateways, services, share: 0.0 });
+        let id = state.begin_fault(FaultScope {
+            kind,
+            gateways,
+            services,
+            share: 0.0,
+            pids: Vec::new(),
+        });
         state.end_fault(id);
     }
     let roles = [Role::Client, SERVICE, Role::Service { service: 1, pid: 2 }];
@@ -144,6 +156,21 @@ fn paused_gateway_is_excluded_until_the_recovery_limit() {
     record_message(&mut scenario.client, ClientLabel { gateway: 1, ..create_label(3) }, 11_000, 9);
     let report = scenario.build_report();
     assert_eq!((summarize(report.entries[0].stall), report.late_recoveries), ((2, 30), 1));
+}
+
+#[test]
+fn late_input_counts_unless_a_paused_holder_reads_it() {
+    for (pid, expected_count) in [(std::process::id(), 1), (0, 2)] {
+        let mut scenario = Scenario::new();
+        let (kind, pids) = (FaultKind::HostPause, vec![pid]);
+        let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0, pids };
+        let id = scenario.aggregate.begin_fault(scope, 10 * SECOND).id;
+        let record = scenario.aggregate.end_fault(id, 11_500 * MILLISECOND);
+        scenario.directives.push(Directive::Fault(record));
+        record_message(&mut scenario.client, create_label(1), 11_000, 4_000);
+        record_message(&mut scenario.service, create_label(2), 11_000, 4_000);
+        assert_eq!(scenario.build_report().late_recoveries, expected_count);
+    }
 }
 
 #[test]

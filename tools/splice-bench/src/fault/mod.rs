@@ -319,7 +319,8 @@ impl<'a> FaultRunner<'a> {
         // To its clients an evacuation is an upgrade: one stall, and no excuse for a reset.
         let is_evacuation = kind == FaultKind::GatewayEvacuate;
         let scope_kind = if is_evacuation { FaultKind::GatewayUpgrade } else { kind };
-        let scope = FaultScope { kind: scope_kind, gateways, services, share };
+        let pids = targets.instances.iter().map(|(_, pid)| *pid).collect();
+        let scope = FaultScope { kind: scope_kind, gateways, services, share, pids };
         let has_scope = !(scope.gateways.is_empty() && scope.services.is_empty());
         let id = has_scope.then(|| self.coordinator.begin_fault(scope));
         let (targets, start_s) = (targets.clone(), self.clock.read_seconds());

@@ -177,7 +177,11 @@ impl Attributor {
         };
         // Only the part of the delay beyond the recovery limit counts.
         sample.lateness = transit.end.checked_sub(fault.get_extended_interval().end)?;
-        if sample.is_dial {
+        // A deposed holder that resumes reads old input, which its successor has handled and timed.
+        let is_deposed = self.side == Side::Service
+            && fault.scope.kind == FaultKind::HostPause
+            && fault.scope.pids.contains(&std::process::id());
+        if sample.is_dial || is_deposed {
             return None;
         }
         if sample.due <= fault.interval.end {

@@ -21,6 +21,9 @@ pub struct FaultScope {
     pub services: Vec<usize>,
     /// For `rebind`, the share of QUIC clients.
     pub share: f64,
+    /// The instances that a fault of hosts has hit.
+    #[serde(default)]
+    pub pids: Vec<u32>,
 }
 
 /// A fault that has begun.

@@ -143,7 +143,13 @@ mod tests {
     #[test]
     fn each_affected_connection_gives_one_sample() {
         let kind = FaultKind::GatewayPause;
-        let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
+        let scope = FaultScope {
+            kind,
+            gateways: vec![0],
+            services: Vec::new(),
+            share: 0.0,
+            pids: Vec::new(),
+        };
         let interval = Interval { start: 10 * SECOND, end: 14 * SECOND };
         let faults = [(0, FaultRecord { id: 0, scope, interval })].into();
         let mut tracker = RecoveryTracker::default();
@@ -189,7 +195,7 @@ mod tests {
             [(FaultKind::GatewayCrash, vec![0], vec![]), (FaultKind::HostCrash, vec![], vec![0])];
         let faults = (scopes.into_iter().enumerate())
             .map(|(id, (kind, gateways, services))| {
-                let scope = FaultScope { kind, gateways, services, share: 0.0 };
+                let scope = FaultScope { kind, gateways, services, share: 0.0, pids: Vec::new() };
                 (id, FaultRecord { id, scope, interval: Interval { start: 0, end: 5 * SECOND } })
             })
             .collect();
