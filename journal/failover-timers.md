@@ -33,18 +33,20 @@ most of its 4,000 pairs would report again and again.
 
 ## Under saturation
 
-`splice bench run --quick --steering affinity` ran `production-host-loss.toml` on 32 virtual cores, shortened to 23 s with a drain of 4 s: one host crashes at 12 s, and one pauses for 4 s at 17 s.
-The peak is the leader's peak delay of heartbeats around the faults.
+`splice bench run workloads/production-host-loss.toml --quick --steering affinity` ran on 32 virtual cores, which it saturates, alternating with 0.4.0. Each build used its own generator.
+The peak is the leader's peak delay of heartbeats. The restore is the time from a replica's report until it restores.
 
-| build | CPUs' wait for their host, s | peak, ms | storm p99, ms | recovery p99, ms | needless failovers | late recoveries | valid |
+| build | CPUs' wait for their host, s | peak, ms | restore, ms | storm p99 of chat; games, ms | recovery p99, ms | gates | valid |
 |---|---|---|---|---|---|---|---|
-| 0.4.0 | 297 | | 5,669 | 1,073 | | 2 | No, and 848 resets |
-| With the second observer | 43 | 36–48 | 268 | 1,524 | 0 | 24 | No: lag 5.3 ms |
-| The same | 45 | 33–43 | 201 | 852 | 0 | 55 | Yes |
-| The same | 184 | 237–313 | Not kept | 2,933 | Not kept | Some | No |
+| 0.4.0 | 38 | | 89–179 | 975; 6,259 | 909 | Failed: stall and deadline of moves | No: lag 5.7 ms |
+| 0.4.0 | 37 | | 89–180 | 483; 5,046 | 1,810 | The same | No: 6.0 |
+| Now | 94 | 39–63 | 109–420 | 1,262; 10,420 | 1,253 | The same | No: 7.3 |
+| Now | 16 | 53–151 | 109–380 | 326; 465 | 709 | Passed | No: 5.3 |
+| Now | 0 | 14–67 | 89–240 | 184; 504 | 1,475 | Passed | Yes |
 
-The run of 0.4.0 was starved, so it is no baseline. Its earlier figure on the whole workload is 590 ms, so **this is probably a regression.** Two things are unexplained:
+No failover of this release was needless. The second observer adds up to 240 ms, and no replica waited for the default timeout. So the timers explain at most 0.7 s of a recovery.
+We did not profile the rest, which 0.4.0 has too.
 
-- In the second row the peak allowed a timeout under 200 ms, yet the services of one move had a median stall of 1,253 ms. That matches both the default timeout of an unconfirmed query, and a pair's own longest timeout with its answer delay (1,258 ms), which 0.4.0 has too.
-- Every run failed gate 5 by its late recoveries: messages that arrived over 2 s after their service had left the host. All that we saw belong to the paused host. The shortened
-  schedule has not run on an earlier build under the same conditions, so we do not know whether the schedule, this change or another causes them.
+**A false alarm of the benchmark.** Three earlier runs, shortened to one crash and one pause of 4 s, had a recovery p99 of 852, 1,524 and 2,933 ms, the last on a starved machine. All failed gate 5, the first two by 55 and 24 late
+recoveries, although no client had waited 2 s. The benchmark's service times its input too, and a deposed holder that resumes reads what its successor has long handled. The benchmark now ignores those samples:
+7 in the table's last run, and 20 in a fourth shortened run. Neither had a late recovery. That fourth run failed gate 5 by its games' storm, at 2.9 s.
