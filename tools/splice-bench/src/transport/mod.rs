@@ -62,6 +62,7 @@ impl<'a> ConnectOptions<'a> {
 }
 
 /// A connection of any protocol.
+#[expect(clippy::large_enum_variant, reason = "a box would add a cache miss to each message")]
 pub enum AnyTransport {
     Tcp(TcpTransport),
     Quic(Box<QuicTransport>),
