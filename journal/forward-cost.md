@@ -3,7 +3,7 @@
 ## Problem
 
 The gateway plus the sidecar should cost no more than nginx alone in front of the same server. Nobody had compared them, so `splice bench peers` got `--forward`.
-**The target is missed, and the relay is unchanged:** no variant saved CPU time without costing latency.
+**The target is missed, and the relay is unchanged:** no variant saved CPU time without costing latency. [On an idle machine](#on-an-idle-machine), echoes and games cost 1.9 times nginx.
 
 ## Floor
 
@@ -49,3 +49,25 @@ The game's 46 and 45 are from a moment with free cores, in which its p50 was bel
 - **`SCHED_BATCH`** beats nginx for echoes, presumably because the server's replies no longer wake the sidecar one by one. It does so by making the sidecar wait for a CPU,
   which raised the p50 by 70 to 80%, and would also apply in a move's pause. It was not made the default.
 - **io_uring** was not tried. It saves the entry into the kernel, which [did not pay](io-uring.md) in the gateway, and neither the TCP work nor the wake-ups.
+
+## On an idle machine
+
+Three runs of the unchanged relay, in a release build of `a2bdc464` on a 32-core EPYC. Splice and nginx alternated:
+
+```sh
+splice bench peers --forward --proxies splice,nginx_plaintext_backend \
+    --cases hot_echo,game_ticks,room_broadcast --connections 2000 --rate 20000 --step-ms 2000
+```
+
+| figure | echo | game | broadcast |
+|---|---|---|---|
+| Gateway, µs per message | 23.8, 25.5, 23.6 | 20.8, 23.6, 24.0 | 13.2, 14.9, 13.6 |
+| Sidecars, µs | 35.8, 36.1, 34.5 | 26.7, 28.9, 28.7 | 8.7, 9.7, 8.2 |
+| nginx, µs | 31.5, 31.8, 27.1 | 28.9, 28.1, 28.4 | 21.1, 23.1, 17.1 |
+| Gateway plus sidecars, over nginx | 1.89, 1.94, 2.14 | 1.64, 1.87, 1.86 | 1.04, 1.06, 1.27 |
+| Splice's link packets per message | 1.04, 1.04, 1.04 | 0.78, 0.77, 0.77 | 0.12, 0.12, 0.12 |
+| Splice's p50, ms | 0.26, 0.28, 0.26 | 0.47, 0.54, 0.54 | 1.29, 1.48, 1.28 |
+| nginx's p50, ms | 0.19, 0.19, 0.16 | 0.33, 0.31, 0.33 | 0.84, 0.99, 0.68 |
+
+The busy machine's ratio of 1.1 held only for broadcasts, which share link packets. The other two cases cost about twice nginx, as the [floor](#floor) predicts for a message that travels alone.
+The variants ran only on the busy machine, so pacing may yet gain on an idle one.

@@ -67,8 +67,15 @@ Reading `fdinfo` after the server resumes was rejected: the kernel holds the ins
 The threads' step had ended with `smaps` each time, probably because it needs the address space's lock too. **The pause of 15 ms is missed narrowly, and that of 5 by a factor of three.**
 After the scans, the descriptor table takes 3 ms, and the target and the handover 4. Neither scan costs only what has changed yet. More workers, and a table that is not rebuilt, are untried.
 
-`workloads/image-storm.toml` ran once, at a load average of 60, and before a round positioned the cursors again. It passed every gate, with a stall p99 of 44, 57 and 79 ms
-for heaps of 50, 200 and 500 MB, and of 15 ms for bystanders.
+`workloads/image-storm.toml` first ran once at a load average of 60, and before a round positioned the cursors again. It then ran three times on an idle 32-core EPYC, in a release build of `a2bdc464`.
+All four runs passed every gate. The targets are 50 ms for the stall and 10 ms for bystanders, which one idle run missed.
+
+| p99, ms | busy | idle |
+|---|---|---|
+| Stall with heaps of 50 MB | 44 | 21.0, 21.4, 17.0 |
+| Stall with 200 MB | 57 | 17.9, 21.8, 18.4 |
+| Stall with 500 MB | 79 | 24.8, 25.2, 26.6 |
+| Bystanders | 15 | 9.1, 10.5, 8.0 |
 
 ## Between moves
 

@@ -86,14 +86,27 @@ No run had a wrong byte. An export took 20 µs a client, and an import 43 to 49.
 So the limit is the whole gain in an upgrade: the other four changes alone left the p99 where it was. It costs 12% more link packets on this workload, and 128 would cost 24%.
 Importing over several turns (`experiments/quic-sliced-import.patch`) frees the bystanders, but lengthens the tunnel's own stall, and leaves the p99.
 
-**The evacuation of 15,000 is unsolved.** Its stalls are far longer than any turn. We feared a regression, and so alternated the old and the new code, twice each, in builds without LTO:
+**The evacuation of 15,000 is unsolved.** Its stalls in those runs are far longer than any turn. We feared a regression, and so alternated the old and the new code, twice each, in builds without LTO:
 
 | QUIC clients | load average | old p99, ms | new p99, ms |
 |---|---|---|---|
 | 8,000 | 40 to 130 | 141, 112 | 72, 32 |
 | 15,000 | 19 to 27 | 1,729, 239 | 2,114 with 2 failed dials, 87 |
 
-Both versions collapse in some runs at 15,000. With 2,000 clients the source's evacuation thread used 17% of a core, which extrapolates to more than a core there.
+Release builds of `29e4722d` (old) and `a2bdc464` (new) then alternated on an idle 32-core EPYC, with 15,000 clients and no timing logs. Every run was valid and passed every gate, without a reset.
+
+| figure | old | new |
+|---|---|---|
+| Stall p50, ms | 38, 12, 18 | 11, 13, 6.8 |
+| Stall p99, ms | 426, 136, 528 | 72, 107, 65 |
+| Longest stall, ms | 647, 279, 778 | 131, 135, 130 |
+| Gateway µs per message | 50.1, 48.3, 49.2 | 45.8, 48.6, 45.0 |
+| Link packets per message | 0.49, 0.47, 0.48 | 0.51, 0.51, 0.52 |
+
+**So the feared regression did not appear:** the new median p99 is a sixth of the old one, and its worst run is better than the old code's best. The builds differ in more than the limit.
+The 877 ms did not recur, and the old code's 119 to 167 ms had understated its range. The target of 20 ms is still missed.
+
+Both versions have collapsed in some runs at 15,000. With 2,000 clients the source's evacuation thread used 17% of a core, which extrapolates to more than a core there.
 That thread reads each packet from the TAP device, injects it for a worker,
 gets it back, and sends it to the target. The batches wait in the same queue, so each further batch would prolong the overload. Letting QUIC packets bypass the TAP device is untried.
 
