@@ -17,7 +17,7 @@ GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
 DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None:
     with tarfile.open(GOLDEN_DIRECTORY / f"control-v{version}.tar.xz") as archive:
         archive.extractall(tmp_path / "golden", filter="data")

@@ -141,7 +141,7 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     assert read_format_version(cluster) == 4
 
     upgrade_node(cluster, leader)
-    wait_until(lambda: read_format_version(cluster) == 5, "the upgrade of the format")
+    wait_until(lambda: read_format_version(cluster) == 6, "the upgrade of the format")
     move_services(cluster)
     for agent in cluster.agents:
         upgrade_node(cluster, agent)

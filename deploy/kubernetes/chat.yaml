@@ -28,7 +28,7 @@ spec:
             matchLabels: { app: chat }
       containers:
         - name: chat
-          image: registry.example.com/splice:0.5.0
+          image: registry.example.com/splice:0.6.0
           command: [splice, example, chat]
           securityContext:
             allowPrivilegeEscalation: false

@@ -33,8 +33,11 @@ pub(crate) const PROBE_PATH: &str = "/raft/probe";
 pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
 
 /// HTTP/2 between two control nodes, by the highest format version that both read.
-const PEER_PROTOCOLS: [(&[u8], FormatVersion); 2] =
-    [(b"splice-control/5", FormatVersion::V5), (b"splice-control/4", FormatVersion::V4)];
+const PEER_PROTOCOLS: [(&[u8], FormatVersion); 3] = [
+    (b"splice-control/6", FormatVersion::V6),
+    (b"splice-control/5", FormatVersion::V5),
+    (b"splice-control/4", FormatVersion::V4),
+];
 
 /// The header of a response to a peer that names the release of its sender.
 pub(crate) const RELEASE_HEADER: &str = "splice-release";

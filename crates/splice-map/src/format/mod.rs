@@ -6,9 +6,9 @@
 //!
 //! | change | rule |
 //! |---|---|
-//! | A field | Encode it with [`Since5`]. Its default is its value in a map from an earlier version. |
+//! | A field | Encode it with [`Since6`]. Its default is its value in a map from an earlier version. |
 //! | A variant | Append it. [`Command::restrict_to_version`] keeps it out of an earlier log. |
-//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_5`. |
+//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_6`. |
 
 mod documents;
 mod restriction;
@@ -38,14 +38,16 @@ pub enum FormatVersion {
     V3 = 3,
     /// Release 0.4.0.
     V4 = 4,
+    /// Release 0.5.0.
     V5 = 5,
+    V6 = 6,
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 
     pub fn from_number(number: u8) -> Option<Self> {
-        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5]
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6]
             .into_iter()
             .find(|version| *version as u8 == number)
     }
@@ -88,6 +90,8 @@ pub type Since3<Encoding = Same> = Since<3, Encoding>;
 pub type Since4<Encoding = Same> = Since<4, Encoding>;
 /// Encodes a field that versions 1 to 4 lack: `#[serde(with = "As::<Since5>")]`.
 pub type Since5<Encoding = Same> = Since<5, Encoding>;
+/// Encodes a field that versions 1 to 5 lack: `#[serde(with = "As::<Since6>")]`.
+pub type Since6<Encoding = Same> = Since<6, Encoding>;
 
 /// Encodes a field with `Encoding` from `VERSION` on, and omits it before.
 pub struct Since<const VERSION: u8, Encoding>(PhantomData<Encoding>);

@@ -1,4 +1,4 @@
-//! Keeps what version 4 lacks out of a log in that version. No leader writes an older one.
+//! Keeps what version 4 or 5 lacks out of a log in that version. No leader writes an older one.
 
 use serde_with::ser::SerializeAsWrap;
 use splice_api::{ApiError, ErrorCode, ListenUrl, Release, Scheme};
@@ -13,7 +13,9 @@ impl Command {
         if version == FormatVersion::CURRENT {
             return Ok(self);
         }
-        if let Some(feature) = self.find_version_5_feature() {
+        if version < FormatVersion::V5
+            && let Some(feature) = self.find_version_5_feature()
+        {
             let message = format!(
                 "{feature} needs release {} on every node: upgrade every control node first",
                 Release::FIRST_WITH_UDP

@@ -164,9 +164,14 @@ impl Cluster {
     }
 
     /// Returns whether no node of release 0.4.0 applies, or has applied, the same proposals.
-    #[allow(dead_code)]
     pub fn is_version_5(&self) -> bool {
         self.format_version >= FormatVersion::V5
+    }
+
+    /// Returns whether no node of release 0.5.0 applies, or has applied, the same proposals.
+    #[allow(dead_code)]
+    pub fn is_version_6(&self) -> bool {
+        self.format_version >= FormatVersion::V6
     }
 
     /// Returns whether the cluster has been created, and has recorded nothing but keys since.

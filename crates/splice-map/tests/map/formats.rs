@@ -6,7 +6,7 @@ use splice_map::{Command, FormatVersion, Proposal, Reply, RouteMap, SchedulerCon
 use crate::fleet::*;
 
 /// Each released version with its logs and its backup.
-const RELEASES: [(FormatVersion, &[u8], &[u8]); 4] = [
+const RELEASES: [(FormatVersion, &[u8], &[u8]); 5] = [
     (
         FormatVersion::V1,
         include_bytes!("../golden/logs-v1.bin"),
@@ -26,6 +26,11 @@ const RELEASES: [(FormatVersion, &[u8], &[u8]); 4] = [
         FormatVersion::V4,
         include_bytes!("../golden/logs-v4.bin"),
         include_bytes!("../golden/backup-v4.bin"),
+    ),
+    (
+        FormatVersion::V5,
+        include_bytes!("../golden/logs-v5.bin"),
+        include_bytes!("../golden/backup-v5.bin"),
     ),
 ];
 
@@ -63,7 +68,7 @@ fn released_logs_replay_to_the_released_snapshots() {
             let proposal: Proposal = version.decode_value(&encoded).unwrap();
             assert_eq!(version.encode_value(&proposal), encoded);
             let command = proposal.command.clone();
-            if version == FormatVersion::V4 && !matches!(command, Command::Restore { .. }) {
+            if version >= FormatVersion::V4 && !matches!(command, Command::Restore { .. }) {
                 assert_eq!(command.clone().restrict_to_version(version), Ok(command.clone()));
             }
             map.apply_logged(version, proposal);

@@ -135,7 +135,7 @@ fn snapshot_of_a_later_format_is_refused() {
     let mut snapshot = RouteMap::default().encode_snapshot();
     snapshot["SPLICEMAP".len()] = 200;
     let error = RouteMap::decode_snapshot(&snapshot).err();
-    assert_eq!(error, Some(SnapshotError::UnsupportedVersion { found: 200, max: 5 }));
+    assert_eq!(error, Some(SnapshotError::UnsupportedVersion { found: 200, max: 6 }));
 }
 
 proptest! {
