@@ -6,8 +6,10 @@ import contextlib
 import itertools
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -20,16 +22,37 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
-PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/previous-release"
-PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice")
+RELEASES_DIRECTORY = REPOSITORY_ROOT / "target/releases"
 SPLICE_BINARY = str(
     Path(os.environ.get("SPLICE_BINARY", REPOSITORY_ROOT / "target/debug/splice")).resolve()
 )
 LEDGER_COMMAND = [SPLICE_BINARY, "example", "ledger"]
 COMMAND_TIMEOUT_S = 90
 FIRST_PUBLIC_PORT = 10_000
+# Above every cluster's public ports, and below the kernel's ephemeral ports.
+MACHINE_PORTS = range(30_000, 32_768)
 
 T = TypeVar("T")
+_port_reservations: list[socket.socket] = []
+
+
+def get_release_binary(release: str) -> str:
+    return str(RELEASES_DIRECTORY / release / "target/debug/splice")
+
+
+OLDEST_RELEASE_DIRECTORY = RELEASES_DIRECTORY / "0.4.0"
+OLDEST_BINARY = get_release_binary("0.4.0")
+
+
+def reserve_machine_port() -> int:
+    """Return a port that no other test uses on any IP, for TCP or UDP, until this process exits."""
+    reservation = socket.socket(socket.AF_UNIX)
+    for port in random.SystemRandom().sample(MACHINE_PORTS, len(MACHINE_PORTS)):
+        with contextlib.suppress(OSError):
+            reservation.bind(f"\0splice-test-port-{port}")
+            _port_reservations.append(reservation)
+            return port
+    raise RuntimeError(f"every port in {MACHINE_PORTS} is reserved")
 
 
 def wait_until(predicate: Callable[[], T | None], description: str, timeout_s: float = 30) -> T:

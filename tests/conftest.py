@@ -17,6 +17,8 @@ from lab import Lab, run_lab
 
 LOG_DIRECTORY_KEY = pytest.StashKey[Path]()
 START_TIME_KEY = pytest.StashKey[float]()
+# A node of a debug build on a loaded machine can miss the default of 3 s without a fault.
+LONG_NODE_TIMEOUT = "--set=control.scheduler.node_timeout_ms=10000"
 CHROMIUM_ARGUMENTS = [
     "--disable-gpu",
     "--no-first-run",
@@ -45,7 +47,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """A default cluster for the tests of a file. Use unique service names and inject no faults."""
-    with run_dev_cluster(tmp_path_factory.mktemp("cluster")) as running_cluster:
+    with run_dev_cluster(tmp_path_factory.mktemp("cluster"), LONG_NODE_TIMEOUT) as running_cluster:
         yield running_cluster
 
 

@@ -17,6 +17,8 @@ NOBODY_ID = 65534
 TIMEOUT_S = 60
 # Every user can run it, unlike the interpreter of a virtual environment.
 SYSTEM_PYTHON = "/usr/bin/python3"
+# The pause of a debug build on a loaded machine can exceed the default of 1 s.
+FREEZE_TIMEOUT_MS = 5000
 
 # argv[1] is the address to listen on, and argv[2] runs before it does. Each request is a line.
 EVALUATING_SERVER = """
@@ -66,6 +68,8 @@ def build_evaluating_command(
 ) -> list[str]:
     server = [SYSTEM_PYTHON, "-c", EVALUATING_SERVER, listen_ip, startup]
     has_forward = any(option.startswith("--forward") for option in options)
+    if not any(option.startswith("--freeze-timeout-ms") for option in options):
+        options = (*options, f"--freeze-timeout-ms={FREEZE_TIMEOUT_MS}")
     command = wrap_in_sidecar(server, *options, *["--forward=127.0.0.1:0"] * (not has_forward))
     return command if has_namespaces else ["env", NO_NAMESPACES, *command]
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import Cluster, is_process_running, wait_until
+from cluster import Cluster, is_process_running, reserve_machine_port, wait_until
 from forwarded_server import (
     TIMEOUT_S,
     EvaluatingClient,
@@ -38,11 +38,6 @@ def client(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Evaluat
     with EvaluatingClient(address) as connected_client:
         yield connected_client
     cluster.run_command("service", "delete", "shared")
-
-
-def find_free_port(ip: str = "127.0.0.1") -> int:
-    with socket.create_server((ip, 0), family=FAMILIES[ip]) as listener:
-        return int(listener.getsockname()[1])
 
 
 def test_server_has_its_own_pids_and_no_capability(client: EvaluatingClient) -> None:
@@ -76,7 +71,7 @@ def test_connection_reaches_the_loopback_of_the_host(client: EvaluatingClient, i
 
 @pytest.mark.parametrize("ip", FAMILIES)
 def test_refusal_and_reset_reach_the_server(client: EvaluatingClient, ip: str) -> None:
-    result = client.execute(f"socket.create_connection({(ip, find_free_port(ip))})")
+    result = client.execute(f"socket.create_connection({(ip, reserve_machine_port())})")
     assert result == "ConnectionRefusedError"
     with socket.create_server((ip, 0), family=FAMILIES[ip]) as listener:
         client.execute(f"outbound = socket.create_connection({listener.getsockname()[:2]})")
@@ -107,7 +102,7 @@ def test_datagrams_and_their_errors_are_relayed(client: EvaluatingClient, ip: st
 
 
 def test_chosen_source_address_is_kept(client: EvaluatingClient) -> None:
-    source = "127.0.0.77", find_free_port()
+    source = "127.0.0.77", reserve_machine_port()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         client.execute(f"socket.create_connection({listener.getsockname()}, 60, {source}).close()")
         peer, (source_ip, _) = listener.accept()
@@ -130,7 +125,7 @@ def test_server_connects_before_it_listens(cluster: Cluster) -> None:
 
 
 def test_exposed_port_is_reachable_on_the_host(cluster: Cluster) -> None:
-    address = "127.0.0.1", find_free_port()
+    address = "127.0.0.1", reserve_machine_port()
     command = build_evaluating_command(
         "--expose={}:{}".format(*address), startup=f"metrics = socket.create_server({address})"
     )

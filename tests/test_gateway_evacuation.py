@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PREVIOUS_BINARY, Node, is_process_running, wait_until
+from cluster import OLDEST_BINARY, Node, is_process_running, wait_until
 from databases import DATABASE_IP
 from forwarded_server import EvaluatingClient, build_evaluating_command
 from gateway_evacuation import (
@@ -241,7 +241,7 @@ def test_refusal_names_every_blocker_and_changes_nothing(machines: EvacuationLab
 @pytest.mark.upgrade
 def test_instance_of_the_previous_release_is_a_blocker(machines: EvacuationLab) -> None:
     lab = machines.lab
-    ports = lab.create_service("old", "tcp", command=[PREVIOUS_BINARY, "example", "ledger"])
+    ports = lab.create_service("old", "tcp", command=[OLDEST_BINARY, "example", "ledger"])
     client, checker = connect_client(Ledger("old", ports, lab.ca_file), lab.gateways[0].public_ip)
     with client:
         assert "run release 0.4.0 or do not answer: old" in expect_refusal(machines)

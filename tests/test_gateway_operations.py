@@ -19,6 +19,7 @@ from cluster import (
     Cluster,
     is_process_running,
     read_process_state,
+    reserve_machine_port,
     run_splice,
     wait_until,
 )
@@ -42,6 +43,7 @@ def open_sockets(endpoint: ScriptedEndpoint, scheme: str, count: int) -> list[so
     return sockets
 
 
+@pytest.mark.exclusive
 def test_descriptor_exhaustion_leaves_clients_and_moves_alone(tmp_path: Path) -> None:
     with run_endpoint(tmp_path, "limits.close_logs_per_s=5") as endpoint:
         gateway = endpoint.gateway
@@ -224,7 +226,7 @@ def test_shutdown_waits_for_the_input_of_closed_tcp_and_tls_clients(tmp_path: Pa
 
 
 def test_tail_waits_for_a_paused_reader_until_the_linger_timeout(tmp_path: Path) -> None:
-    settings = ("timeouts.keepalive_ms=1000", "timeouts.linger_ms=6000")
+    settings = ("timeouts.keepalive_ms=1000", "timeouts.linger_ms=12000")
     with run_endpoint(tmp_path, *settings) as endpoint:
         paused, stuck = (endpoint.connect("finish 40000", buffer_bytes=4096) for _ in range(2))
         for client in (paused, stuck):
@@ -238,8 +240,7 @@ def test_tail_waits_for_a_paused_reader_until_the_linger_timeout(tmp_path: Path)
 
 
 def test_server_name_and_alpn_select_a_tls_service_over_ipv6(cluster: Cluster) -> None:
-    with socket.create_server(("::1", 0), family=socket.AF_INET6) as probe:
-        port = probe.getsockname()[1]
+    port = reserve_machine_port()
     queries = {"by-name": "server_name=a.test", "by-alpn": "server_name=a.test&alpn=game"}
     for name, query in queries.items():
         url = f"--listen=tls://[::1]:{port}?{query}"

@@ -132,6 +132,7 @@ def test_connection_stays_open_while_the_kernel_has_its_response(
 
 
 @pytest.mark.usefixtures("_restart_gateway")
+@pytest.mark.exclusive
 def test_shutdown_answers_a_request_that_arrives_during_its_flush(
     cluster: Cluster, ports: dict[str, int]
 ) -> None:

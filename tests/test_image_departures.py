@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import (
-    PREVIOUS_BINARY,
+    OLDEST_BINARY,
     SPLICE_BINARY,
     Cluster,
     run_dev_cluster,
@@ -129,9 +129,9 @@ def test_server_of_the_previous_release_needs_one_forced_move(
 ) -> None:
     binary, cluster_binary = (
         tmp_path / "splice",
-        SPLICE_BINARY if is_cluster_upgraded else PREVIOUS_BINARY,
+        SPLICE_BINARY if is_cluster_upgraded else OLDEST_BINARY,
     )
-    binary.symlink_to(PREVIOUS_BINARY)
+    binary.symlink_to(OLDEST_BINARY)
     with run_dev_cluster(tmp_path / "cluster", *OPTIONS, binary=cluster_binary) as cluster:
         command = [str(binary), *build_evaluating_command(startup=STARTUP)[1:]]
         address = create_tcp_service(cluster, "old", command)

@@ -8,12 +8,12 @@ import pytest
 from websockets.sync.client import connect
 
 from chat_servers import create_chat_service, run_chat_clients
-from cluster import PREVIOUS_RELEASE_DIRECTORY, Cluster, wait_until
+from cluster import OLDEST_RELEASE_DIRECTORY, Cluster, wait_until
 from sidecar_commands import SDK_DIRECTORY, wrap_in_sidecar
 
 pytestmark = pytest.mark.upgrade
 
-PREVIOUS_SDK = PREVIOUS_RELEASE_DIRECTORY / "sdk"
+PREVIOUS_SDK = OLDEST_RELEASE_DIRECTORY / "sdk"
 TRAFFIC = {"clientCount": 6, "roomSize": 3, "senderCount": 5, "windowSize": 2}
 REFERENCES_SOURCE = """
 import asyncio, sys

@@ -14,7 +14,7 @@ from typing import Any
 
 import pytest
 
-from cluster import PREVIOUS_BINARY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from cluster import OLDEST_BINARY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
 from gateway_upgrade import COMMIT_NUMBER, Upgrader, create_upgrader, inject_fault
 from ledger_clients import Ledger
 from ledger_load import run_clients
@@ -135,7 +135,7 @@ def test_gateway_rolls_back_to_the_previous_release(cluster: Cluster, upgrader: 
     def run_steps() -> None:
         shared_links = wait_for_links(cluster, 1)
         # The first process keeps its QUIC clients until the newest one can import them.
-        for binary, link_count in [(PREVIOUS_BINARY, 2), (SPLICE_BINARY, 1)]:
+        for binary, link_count in [(OLDEST_BINARY, 2), (SPLICE_BINARY, 1)]:
             upgrader.gateway.command[0] = binary
             upgrader.upgrade_gateway()
             assert shared_links <= wait_for_links(cluster, link_count)

@@ -123,6 +123,7 @@ def test_sigterm_fails_over_if_a_hook_never_ends(bank: Bank, scenario: str) -> N
     assert bank.deposit_amount(client, 1) == 101
 
 
+@pytest.mark.exclusive
 def test_overdue_freeze_hook_ends_while_clients_are_served(bank: Bank) -> None:
     bank.start_service("slow_freeze")
     client = bank.connect_client()
@@ -137,6 +138,7 @@ def test_overdue_freeze_hook_ends_while_clients_are_served(bank: Bank) -> None:
     assert bank.deposit_amount(client, 1) == 102
 
 
+@pytest.mark.exclusive
 def test_forced_move_serves_clients_until_the_target_has_caught_up(bank: Bank) -> None:
     bank.start_service("late_part")
     client = bank.connect_client()
@@ -150,6 +152,7 @@ def test_forced_move_serves_clients_until_the_target_has_caught_up(bank: Bank) -
     assert bank.deposit_amount(client, 1) == 3
 
 
+@pytest.mark.exclusive
 def test_forced_move_does_not_wait_for_the_input_that_it_withholds(bank: Bank) -> None:
     bank.start_service("turns")
     clients = [bank.connect_client(), bank.connect_client()]

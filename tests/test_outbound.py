@@ -13,7 +13,7 @@ from typing import Any
 
 import pytest
 
-from cluster import PREVIOUS_BINARY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from cluster import OLDEST_BINARY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
 from forwarded_server import (
     TIMEOUT_S,
     EvaluatingClient,
@@ -410,7 +410,7 @@ def test_invalid_destination_is_refused(cluster: Cluster, text: str, problem: st
 def test_connections_are_direct_until_a_gateway_is_upgraded(tmp_path: Path) -> None:
     options = "--control-nodes=1", "--hosts=2"
     with (
-        run_dev_cluster(tmp_path / "cluster", *options, binary=PREVIOUS_BINARY) as cluster,
+        run_dev_cluster(tmp_path / "cluster", *options, binary=OLDEST_BINARY) as cluster,
         Destination() as destination,
     ):
         for node in cluster.control_nodes + cluster.agents:

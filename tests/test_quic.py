@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import ssl
 import statistics
 import time
@@ -12,7 +11,7 @@ from pathlib import Path
 import pytest
 from aioquic.quic.packet import QuicErrorCode
 
-from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+from cluster import Cluster, is_process_running, reserve_machine_port, run_dev_cluster, wait_until
 from lab import Lab
 from quic_client import GATEWAY_ERROR_CODE, Address, LedgerStream, QuicClient, run_clients_until
 
@@ -163,7 +162,7 @@ def test_unfinished_handshakes_trigger_retry(cluster: Cluster, address: Address)
         QuicClient(cluster, address).send_packets()
     established.exchange_requests()
     LedgerStream(QuicClient(cluster, address)).exchange_requests()
-    assert cluster.sum_gateway_metric("quic_retries_total") > MAX_HANDSHAKES
+    wait_until(lambda: cluster.sum_gateway_metric("quic_retries_total") > MAX_HANDSHAKES, "retries")
     assert cluster.sum_gateway_metric("quic_handshakes") < MAX_HANDSHAKES / 2
 
 
@@ -210,9 +209,7 @@ def test_shared_address_survives_a_drain_and_restart_resets(tmp_path: Path) -> N
 def test_wildcard_socket_keepalive_and_drain(tmp_path: Path) -> None:
     options = ["--set=gateway.bind_wildcard=true", "--set=gateway.timeouts.keepalive_ms=1000"]
     with run_dev_cluster(tmp_path / "c", "--gateways=1", *DRAIN_OPTIONS, *options) as cluster:
-        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as probe:
-            probe.bind(("::", 0))
-            port = probe.getsockname()[1]
+        port = reserve_machine_port()
         hosts = ["127.0.0.21", "127.0.0.22", "127.0.0.23", "[::1]"]
         cluster.create_ledger("wildcard", *(f"quic://{host}:{port}" for host in hosts))
         streams = [LedgerStream(QuicClient(cluster, (host.strip("[]"), port))) for host in hosts]

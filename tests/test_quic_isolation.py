@@ -9,7 +9,7 @@ import pytest
 from aioquic.buffer import encode_uint_var
 from aioquic.quic.packet import QuicErrorCode
 
-from cluster import Cluster, run_dev_cluster
+from cluster import Cluster, run_dev_cluster, wait_until
 from pressure import read_heap_bytes
 from quic_client import Address, LedgerStream, QuicClient
 from scripted_quic_client import (
@@ -110,7 +110,10 @@ def test_one_address_cannot_take_every_handshake(cluster: Cluster, address: Addr
         if client.quic._retry_count:
             client.send_packets()
     neighbour.exchange_requests()
-    # The gauge is sampled every 0.1 s, and the loop may take less.
+    wait_until(
+        lambda: cluster.sum_gateway_metric("quic_handshakes") >= MAX_HANDSHAKES / 8, "a sample"
+    )
+    # The gauge is sampled every 0.1 s, so that sample may precede the loop's end.
     time.sleep(0.3)
     handshake_count = cluster.gateways[0].read_metrics()["splice_gateway_quic_handshakes"]
     assert MAX_HANDSHAKES / 8 <= handshake_count < MAX_HANDSHAKES

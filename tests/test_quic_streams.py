@@ -256,6 +256,7 @@ def test_reset_after_a_fin_ends_a_stream_that_has_a_gap(
     wait_for_event(client, observer_id, f"stream client_reset {code}")
 
 
+@pytest.mark.exclusive
 def test_input_precedes_the_timeout_of_a_vanished_client(
     cluster: Cluster, ports: dict[str, int]
 ) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from aioquic.tls import CipherSuite
 
-from cluster import PREVIOUS_BINARY, Cluster, wait_until
+from cluster import OLDEST_BINARY, Cluster, wait_until
 from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault, run_single_gateway_cluster
 from ledger_clients import Ledger
 from quic_client import LedgerStream, QuicClient, run_clients_until
@@ -151,7 +151,7 @@ def test_rollback_loses_no_batch_of_a_stopped_predecessor(
 
 def try_rollback(upgrader: Upgrader) -> bool:
     """Return whether a successor of the previous release has committed."""
-    upgrader.gateway.command[0] = PREVIOUS_BINARY
+    upgrader.gateway.command[0] = OLDEST_BINARY
     successor = upgrader.start_successor()
     assert successor.stdout
     if is_committed := successor.stdout.readline().startswith(b"took over"):

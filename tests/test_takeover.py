@@ -37,6 +37,7 @@ def request_total(client: socket.socket) -> int:
     return int(client.recv(100).split()[2])
 
 
+@pytest.mark.exclusive
 def test_holder_outlives_its_agent_and_is_replaced_when_it_dies_too(cluster: Cluster) -> None:
     port = cluster.create_service("ledger", "tcp")["tcp"]
     holder = cluster.get_holder("ledger")

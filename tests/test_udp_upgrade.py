@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PREVIOUS_BINARY, SPLICE_BINARY, run_dev_cluster, wait_until
+from cluster import OLDEST_BINARY, SPLICE_BINARY, run_dev_cluster, wait_until
 from node_maintenance import restart_node
 from test_bans import is_admitted
 from udp_clients import Player
@@ -14,9 +14,9 @@ pytestmark = pytest.mark.upgrade
 
 def test_url_is_refused_until_every_node_is_upgraded(tmp_path: Path) -> None:
     options = "--gateways=1", "--hosts=2", "--set=gateway.timeouts.connect_ms=2000"
-    with run_dev_cluster(tmp_path / "cluster", *options, binary=PREVIOUS_BINARY) as cluster:
+    with run_dev_cluster(tmp_path / "cluster", *options, binary=OLDEST_BINARY) as cluster:
         program = tmp_path / "splice"
-        program.symlink_to(PREVIOUS_BINARY)
+        program.symlink_to(OLDEST_BINARY)
         port = cluster.create_service("game", "tcp", command=[str(program), "example", "ledger"])
         update = "service", "update", "game", f"--listen=udp://0.0.0.0:{port['tcp']}"
 
@@ -56,7 +56,7 @@ def test_old_gateway_gets_no_routes_while_a_ban_exists(tmp_path: Path) -> None:
         [gateway], port = cluster.gateways, cluster.create_service("game", "tcp")["tcp"]
         cluster.run_command("ban", "add", banned_ip)
         gateway.kill()
-        gateway.command[0] = PREVIOUS_BINARY
+        gateway.command[0] = OLDEST_BINARY
         cluster.restart_node(gateway)
         log_file = Path(gateway.log_file)
         wait_until(lambda: "would ignore the cluster's bans" in log_file.read_text(), "the refusal")

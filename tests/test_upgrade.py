@@ -1,4 +1,4 @@
-"""A cluster of release 0.4.0 upgrades under load as the changelog says."""
+"""A cluster of release 0.4.0 or 0.5.0 upgrades under load as the changelog says."""
 
 import asyncio
 import contextlib
@@ -14,12 +14,12 @@ import pytest
 
 from chat_servers import run_chat_clients
 from cluster import (
-    PREVIOUS_BINARY,
-    PREVIOUS_RELEASE_DIRECTORY,
+    RELEASES_DIRECTORY,
     REPOSITORY_ROOT,
     SPLICE_BINARY,
     Cluster,
     Node,
+    get_release_binary,
     run_dev_cluster,
     wait_until,
 )
@@ -30,6 +30,7 @@ from node_maintenance import restart_node
 
 pytestmark = pytest.mark.upgrade
 
+RELEASES = ["0.4.0", "0.5.0"]
 REPLICATED_SERVICES = {"replicated-rust": "rust", "replicated-python": "python"}
 CHAT_TRAFFIC = {"clientCount": 3, "roomSize": 3, "senderCount": 1, "windowSize": 1}
 
@@ -37,11 +38,11 @@ CHAT_TRAFFIC = {"clientCount": 3, "roomSize": 3, "senderCount": 1, "windowSize":
 class Programs:
     """The services' programs, behind links that lead to the previous release at first."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, release: str) -> None:
         directory.mkdir()
         self.binary, self.sdk, self.go_chat = (directory / it for it in ["splice", "sdk", "chat"])
-        self.install_binary(PREVIOUS_BINARY)
-        self.install_libraries(PREVIOUS_RELEASE_DIRECTORY / "sdk")
+        self.install_binary(get_release_binary(release))
+        self.install_libraries(RELEASES_DIRECTORY / release / "sdk")
 
     def install_binary(self, binary: str) -> None:
         """Replace the sidecar and the Rust service."""
@@ -130,7 +131,7 @@ def read_format_version(cluster: Cluster) -> int:
 
 
 def upgrade_control_and_agents(cluster: Cluster) -> None:
-    leader = cluster.get_leader()
+    leader, old_version = cluster.get_leader(), read_format_version(cluster)
     for follower in (node for node in cluster.control_nodes if node is not leader):
         upgrade_node(cluster, follower)
         move_services(cluster)
@@ -138,7 +139,7 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     restart_node(cluster, leader, should_erase_disk=True)
     move_services(cluster)
     assert leader.is_ready()
-    assert read_format_version(cluster) == 4
+    assert read_format_version(cluster) == old_version < 6
 
     upgrade_node(cluster, leader)
     wait_until(lambda: read_format_version(cluster) == 6, "the upgrade of the format")
@@ -184,14 +185,15 @@ async def run_steps_under_load(
                 pass
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("are_gateways_last", [False, True])
 def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
-    tmp_path: Path, are_gateways_last: bool
+    tmp_path: Path, are_gateways_last: bool, release: str
 ) -> None:
-    programs = Programs(tmp_path / "bin")
+    programs, old_binary = Programs(tmp_path / "bin", release), get_release_binary(release)
     setting = "--set=control.snapshot_interval_entries=20"
     with (
-        run_dev_cluster(tmp_path / "cluster", setting, binary=PREVIOUS_BINARY) as cluster,
+        run_dev_cluster(tmp_path / "cluster", setting, binary=old_binary) as cluster,
         contextlib.ExitStack() as successors,
         contextlib.ExitStack() as chats,
     ):
@@ -204,7 +206,7 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
             # The services also move back once, as after a failed rollout.
             *(
                 partial(replace_binary, cluster, programs, binary)
-                for binary in [SPLICE_BINARY, PREVIOUS_BINARY, SPLICE_BINARY]
+                for binary in [SPLICE_BINARY, old_binary, SPLICE_BINARY]
             ),
             partial(upgrade_libraries, cluster, programs),
         ]
@@ -217,8 +219,13 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
         assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
 
 
-def test_dashboard_works_on_each_control_node_of_a_mixed_cluster(tmp_path: Path) -> None:
-    with run_dev_cluster(tmp_path, "--gateways=1", "--hosts=1", binary=PREVIOUS_BINARY) as cluster:
+@pytest.mark.parametrize("release", RELEASES)
+def test_dashboard_works_on_each_control_node_of_a_mixed_cluster(
+    tmp_path: Path, release: str
+) -> None:
+    with run_dev_cluster(
+        tmp_path, "--gateways=1", "--hosts=1", binary=get_release_binary(release)
+    ) as cluster:
         leader = cluster.get_leader()
         first, second = (node for node in cluster.control_nodes if node is not leader)
 
