@@ -3,28 +3,42 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs::{self, File, Metadata},
-    io::{self, ErrorKind, Read},
+    io::{self, ErrorKind},
     os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use rustix::{
-    fs::OFlags,
+    fs::{IFlags, OFlags},
     process::{getegid, geteuid},
 };
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Attributes, Change, DirectoryId, FileIdentity, Kind, MAX_ATTRIBUTE_BYTES, MirrorError,
-    MirrorRecord, list_user_attributes,
+    Attributes, Change, DirectoryId, EntryPath, FileIdentity, Kind, MirrorError, MirrorRecord,
+    attributes::{read_extended_attributes, read_flags},
+    content::SentContent,
 };
 
-const BLOCK_BYTES: usize = 64 << 10;
 /// File times advance in clock ticks, so a write this soon after a change may leave them equal.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
 /// The same, for a file system whose times have no fraction.
 const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+
+/// What the caller knows about the program that writes the directory.
+///
+/// An equal change time alone proves nothing: a `write` sets it before it copies its bytes, it
+/// advances in ticks, and a write through a mapping may not set it at all. A round therefore skips
+/// only a file that no shared mapping has had, and that was read after a stop which followed the
+/// end of its change time's tick. No clock of the file system is compared with the host's.
+#[derive(Clone, Default)]
+pub struct WriterState {
+    /// The latest time at which the program was in no system call. Until it has one, a round
+    /// creates the entries without their content.
+    pub stop_time: Option<Instant>,
+    /// Each file that has had a shared mapping at any time since the first such stop.
+    pub mapped_inodes: HashSet<u64>,
+}
 
 pub struct MirrorSource {
     root: PathBuf,
@@ -42,15 +56,19 @@ struct Node {
     inode: u64,
     /// Changes whenever the target's file is a new one.
     file_id: u64,
-    /// The change time and length at which it was copied. `None` if they do not prove anything.
-    version: Option<(i64, i64, u64)>,
-    length: u64,
-    /// A block without an entry has only zeros.
-    block_hashes: HashMap<u64, u128>,
+    version: Version,
+    /// A write that begins after this time changes `version`.
+    settle_time: Instant,
+    /// The target has every change that gave the file `version`.
+    is_complete: bool,
+    content: SentContent,
+    flags: IFlags,
 }
 
+/// The change time and the length.
+type Version = (i64, i64, u64);
 type Listing = BTreeMap<PathBuf, (Kind, Metadata)>;
-type Sender<'a, E> = dyn FnMut(&Path, Change) -> Result<(), E> + 'a;
+pub(crate) type Sender<'a, E> = dyn FnMut(&Path, Change) -> Result<(), E> + 'a;
 
 impl MirrorSource {
     pub fn new(root: PathBuf) -> Self {
@@ -64,17 +82,16 @@ impl MirrorSource {
     }
 
     /// Limits the next rounds to the relative `paths` and their ancestors, for a directory that
-    /// other programs use too. The root and those ancestors belong to the target's user, and the
-    /// root keeps the target's attributes.
+    /// other programs use too. The root keeps the target's attributes. Unless the caller is root,
+    /// the ancestors belong to the target's user.
     pub fn select_paths(&mut self, paths: impl IntoIterator<Item = PathBuf>) {
         self.selected_paths = Some(paths.into_iter().collect());
     }
 
-    /// Copies one round. A write through a shared mapping changes no time, so the files with
-    /// `mapped_inodes` are compared in this round and the next.
+    /// Copies one round. It is exact if the program stays stopped, at `writer.stop_time`, until it ends.
     pub fn send_changes<E: From<MirrorError>>(
         &mut self,
-        mapped_inodes: &HashSet<u64>,
+        writer: &WriterState,
         mut send_record: impl FnMut(MirrorRecord) -> Result<(), E>,
     ) -> Result<(), E> {
         let send =
@@ -83,46 +100,56 @@ impl MirrorSource {
             let id = DirectoryId::read(&self.root).map_err(wrap_error(Path::new("")))?;
             send(Path::new(""), Change::Begin(id))?;
         }
-        let scan_time = SystemTime::now();
         let listing = self.list_entries()?;
+        let listing_time = Instant::now();
         self.partly_copied_path = find_partly_listed_file(&listing);
         let mut touched_directories = self.send_removals(&listing, send)?;
         let mut changed_paths = Vec::new();
         for (path, (kind, metadata)) in &listing {
             if !self.nodes.contains_key(path) {
-                self.send_creation(path, kind, (metadata.dev(), metadata.ino()), send)?;
+                self.send_creation(path, kind, metadata, listing_time, send)?;
                 touched_directories.extend(path.parent().map(Path::to_owned));
             }
             let node = self.nodes.get_mut(path).expect("the node was inserted above");
-            let version = (metadata.ctime(), metadata.ctime_nsec(), metadata.len());
-            let is_mapped = mapped_inodes.contains(&metadata.ino());
-            if node.version == Some(version) && !is_mapped || matches!(kind, Kind::HardLink(_)) {
+            if node.version != get_version(metadata) {
+                (node.version, node.is_complete) = (get_version(metadata), false);
+                node.settle_time = listing_time + get_timestamp_resolution(metadata);
+            }
+            let is_mapped = writer.mapped_inodes.contains(&metadata.ino());
+            if node.is_complete && !is_mapped
+                || matches!(kind, Kind::HardLink(_))
+                || *kind == Kind::File && writer.stop_time.is_none()
+            {
                 continue;
             }
-            let is_read = *kind != Kind::File || node.send_content(&self.root, path, send)?;
-            let is_settled = is_read && !is_mapped && has_settled(metadata, scan_time);
-            node.version = is_settled.then_some(version);
+            let is_read = !matches!(kind, Kind::File | Kind::Directory)
+                || node.send_content(&self.root, path, send)?;
+            node.is_complete = is_read && writer.stop_time >= Some(node.settle_time);
             changed_paths.push(path);
         }
         // Each change of an entry has also changed the time of its directory on the target.
         let paths = changed_paths.into_iter().chain(&touched_directories).collect::<HashSet<_>>();
         for (path, (_, metadata)) in listing.iter().filter(|(path, _)| paths.contains(path)) {
-            let own = (metadata.uid(), metadata.gid());
-            let owner = match &self.selected_paths {
-                None => (listing[Path::new("")].1.uid(), listing[Path::new("")].1.gid()),
+            let implied_owner = match &self.selected_paths {
                 Some(_) if path.parent().is_none() => continue,
-                Some(paths) if paths.contains(path) => (geteuid().as_raw(), getegid().as_raw()),
-                Some(_) => own,
+                _ if geteuid().is_root() => None,
+                None => Some((listing[Path::new("")].1.uid(), listing[Path::new("")].1.gid())),
+                Some(paths) if paths.contains(path) => {
+                    Some((geteuid().as_raw(), getegid().as_raw()))
+                }
+                Some(_) => Some((metadata.uid(), metadata.gid())),
             };
-            let attributes = self.read_attributes(path, metadata, owner)?;
+            let attributes = self.read_attributes(path, metadata, implied_owner)?;
             send(path, Change::SetAttributes(attributes))?;
         }
         Ok(())
     }
 
-    /// Returns whether the last round found no entry.
-    pub fn is_empty(&self) -> bool {
-        self.nodes.len() == 1
+    /// Returns the time after which one stop of the program suffices for all files of the last
+    /// round, or `None` if it found no regular file.
+    pub fn get_settle_time(&self) -> Option<Instant> {
+        let files = self.nodes.values().filter(|node| node.kind == Kind::File);
+        files.map(|node| node.settle_time).max()
     }
 
     /// Returns the relative path of a file of the last round that has a hard link which the mirror
@@ -149,21 +176,30 @@ impl MirrorSource {
         let mut listing = Listing::from([(PathBuf::new(), (Kind::Directory, metadata))]);
         for path in self.selected_paths.iter().flatten().flat_map(|path| path.ancestors()) {
             if !listing.contains_key(path)
-                && let Some(metadata) =
-                    ignore_absence(self.root.join(path).symlink_metadata(), path)?
-                && let Some(kind) = self.read_kind(path, &metadata)?
+                && let Some(entry) = ignore_absence(EntryPath::resolve(&self.root, path), path)?
+                && let Some(metadata) = ignore_absence(entry.symlink_metadata(), path)?
+                && let Some(kind) = read_kind(&entry, path, &metadata)?
             {
                 listing.insert(path.into(), (kind, metadata));
             }
         }
+        // The program may have replaced an ancestor after the query of its entry.
+        for path in Vec::from_iter(listing.keys().skip(1).cloned()) {
+            let parent = path.parent().and_then(|parent| listing.get(parent));
+            if parent.is_none_or(|(kind, _)| *kind != Kind::Directory) {
+                listing.remove(&path);
+            }
+        }
         let mut directories = Vec::from_iter(self.selected_paths.is_none().then(PathBuf::new));
         while let Some(directory) = directories.pop() {
-            let entries = ignore_absence(fs::read_dir(self.root.join(&directory)), &directory)?;
+            let opened = EntryPath::resolve_directory(&self.root, &directory);
+            let Some(opened) = ignore_absence(opened, &directory)? else { continue };
+            let entries = ignore_absence(fs::read_dir(&*opened), &directory)?;
             for entry in entries.into_iter().flatten() {
                 let Some(entry) = ignore_absence(entry, &directory)? else { break };
                 let path = directory.join(entry.file_name());
                 let Some(metadata) = ignore_absence(entry.metadata(), &path)? else { continue };
-                let Some(kind) = self.read_kind(&path, &metadata)? else { continue };
+                let Some(kind) = read_kind(&entry.path(), &path, &metadata)? else { continue };
                 directories.extend((kind == Kind::Directory).then(|| path.clone()));
                 listing.insert(path, (kind, metadata));
             }
@@ -171,31 +207,14 @@ impl MirrorSource {
         let mut first_paths = HashMap::new();
         for (path, (kind, metadata)) in &mut listing {
             if *kind != Kind::Directory && metadata.nlink() > 1 {
-                let first_path = *first_paths.entry(metadata.ino()).or_insert(path);
+                let first_path =
+                    *first_paths.entry((metadata.dev(), metadata.ino())).or_insert(path);
                 if first_path != path {
                     *kind = Kind::HardLink(first_path.into());
                 }
             }
         }
         Ok(listing)
-    }
-
-    /// Returns `None` for a socket, which only `bind` can create.
-    fn read_kind(&self, path: &Path, metadata: &Metadata) -> Result<Option<Kind>, MirrorError> {
-        Ok(match metadata.file_type() {
-            kind if kind.is_dir() => Some(Kind::Directory),
-            kind if kind.is_file() => Some(Kind::File),
-            kind if kind.is_fifo() => Some(Kind::Fifo),
-            kind if kind.is_socket() => None,
-            kind if kind.is_symlink() => ignore_absence(self.root.join(path).read_link(), path)?
-                .map(|target| Kind::SymbolicLink(target.into())),
-            _ => {
-                return Err(MirrorError::Unsupported {
-                    description: "the device",
-                    path: path.into(),
-                });
-            }
-        })
     }
 
     /// Removes what is gone or replaced, and returns the directories that this changes.
@@ -208,7 +227,7 @@ impl MirrorSource {
         let mut is_removed = HashSet::new();
         for (path, node) in &self.nodes {
             let is_equal = (listing.get(path))
-                .is_some_and(|(kind, metadata)| *kind == node.kind && metadata.ino() == node.inode);
+                .is_some_and(|(kind, metadata)| *kind == node.kind && node.has_identity(metadata));
             let has_lost_link = matches!(&node.kind, Kind::HardLink(first) if is_removed.contains(Path::new(first)));
             if !is_equal || has_lost_link || path.parent().is_some_and(|it| is_removed.contains(it))
             {
@@ -227,15 +246,26 @@ impl MirrorSource {
         &mut self,
         path: &Path,
         kind: &Kind,
-        (device, inode): FileIdentity,
+        metadata: &Metadata,
+        listing_time: Instant,
         send: &mut Sender<'_, E>,
     ) -> Result<(), E> {
         self.next_file_id += 1;
-        let (kind, file_id, block_hashes) = (kind.clone(), self.next_file_id, HashMap::new());
+        let (device, inode) = (metadata.dev(), metadata.ino());
         if path.parent().is_some() {
             send(path, Change::Create(kind.clone(), (device, inode)))?;
         }
-        let node = Node { kind, device, inode, file_id, version: None, length: 0, block_hashes };
+        let node = Node {
+            kind: kind.clone(),
+            device,
+            inode,
+            file_id: self.next_file_id,
+            version: get_version(metadata),
+            settle_time: listing_time + get_timestamp_resolution(metadata),
+            is_complete: false,
+            content: SentContent::default(),
+            flags: IFlags::empty(),
+        };
         self.nodes.insert(path.into(), node);
         Ok(())
     }
@@ -244,27 +274,27 @@ impl MirrorSource {
         &self,
         path: &Path,
         metadata: &Metadata,
-        (user_id, group_id): (u32, u32),
+        implied_owner: Option<(u32, u32)>,
     ) -> Result<Attributes, MirrorError> {
-        let (full_path, mut extended) = (self.root.join(path), Vec::new());
-        for name in ignore_absence(list_user_attributes(&full_path), path)?.unwrap_or_default() {
-            let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
-            if let Ok(length) = rustix::fs::lgetxattr(&full_path, &name[..], &mut value[..]) {
-                extended.push((name, value[..length].to_vec()));
-            }
-        }
+        let extended =
+            EntryPath::resolve(&self.root, path).and_then(|it| read_extended_attributes(&it));
+        let (user_id, group_id) = implied_owner.unzip();
         Ok(Attributes {
             mode: metadata.mode(),
-            user_id: Some(metadata.uid()).filter(|&id| id != user_id),
-            group_id: Some(metadata.gid()).filter(|&id| id != group_id),
+            user_id: Some(metadata.uid()).filter(|&id| Some(id) != user_id),
+            group_id: Some(metadata.gid()).filter(|&id| Some(id) != group_id),
             modification_time: (metadata.mtime(), metadata.mtime_nsec()),
-            extended,
+            extended: ignore_absence(extended, path)?.unwrap_or_default(),
         })
     }
 }
 
 impl Node {
-    /// Sends the blocks that differ. Returns false if `path` names another file by now.
+    fn has_identity(&self, metadata: &Metadata) -> bool {
+        (metadata.dev(), metadata.ino()) == (self.device, self.inode)
+    }
+
+    /// Sends the flags and the blocks that differ. Returns false if `path` names another file by now.
     fn send_content<E: From<MirrorError>>(
         &mut self,
         root: &Path,
@@ -272,36 +302,46 @@ impl Node {
         send: &mut Sender<'_, E>,
     ) -> Result<bool, E> {
         let flags = (OFlags::NONBLOCK | OFlags::NOFOLLOW).bits().cast_signed();
-        let file = File::options().read(true).custom_flags(flags).open(root.join(path));
-        let Some(file) = ignore_absence(file, path)? else { return Ok(false) };
+        let file = EntryPath::resolve(root, path)
+            .and_then(|entry| File::options().read(true).custom_flags(flags).open(&*entry));
+        let is_directory = self.kind == Kind::Directory;
+        let file = match file {
+            // An ancestor of a selected path need not be readable.
+            Err(error) if is_directory && error.kind() == ErrorKind::PermissionDenied => {
+                return Ok(true);
+            }
+            result => ignore_absence(result, path)?,
+        };
+        let Some(file) = file else { return Ok(false) };
         let metadata = file.metadata().map_err(wrap_error(path))?;
-        if metadata.ino() != self.inode || !metadata.is_file() {
+        if !self.has_identity(&metadata) || metadata.is_file() == is_directory {
             return Ok(false);
         }
-        if self.length != metadata.len() {
-            self.length = metadata.len();
-            self.block_hashes.retain(|&offset, _| offset < self.length);
-            send(path, Change::SetLength(self.length))?;
+        let flags = read_flags(&file).map_err(wrap_error(path))?;
+        if std::mem::replace(&mut self.flags, flags) != flags {
+            send(path, Change::SetFlags(flags.bits()))?;
         }
-        let mut block = Vec::with_capacity(BLOCK_BYTES);
-        for offset in (0..self.length).step_by(BLOCK_BYTES) {
-            let block_bytes = (self.length - offset).min(BLOCK_BYTES as u64);
-            block.clear();
-            (&file).take(block_bytes).read_to_end(&mut block).map_err(wrap_error(path))?;
-            // A file that has shrunk meanwhile gets another round.
-            block.resize(block_bytes as usize, 0);
-            let hash = xxh3_128(&block);
-            let is_current = match self.block_hashes.get(&offset) {
-                Some(&sent_hash) => sent_hash == hash,
-                None => block.iter().all(|&byte| byte == 0),
-            };
-            if !is_current {
-                self.block_hashes.insert(offset, hash);
-                send(path, Change::Write { offset, content: block.clone() })?;
-            }
+        if !is_directory {
+            self.content.send_changes(&file, &metadata, path, send)?;
         }
         Ok(true)
     }
+}
+
+/// Returns `None` for a socket, which only `bind` can create.
+fn read_kind(entry: &Path, path: &Path, metadata: &Metadata) -> Result<Option<Kind>, MirrorError> {
+    Ok(match metadata.file_type() {
+        kind if kind.is_dir() => Some(Kind::Directory),
+        kind if kind.is_file() => Some(Kind::File),
+        kind if kind.is_fifo() => Some(Kind::Fifo),
+        kind if kind.is_socket() => None,
+        kind if kind.is_symlink() => {
+            ignore_absence(entry.read_link(), path)?.map(|target| Kind::SymbolicLink(target.into()))
+        }
+        _ => {
+            return Err(MirrorError::Unsupported { description: "the device", path: path.into() });
+        }
+    })
 }
 
 fn find_partly_listed_file(listing: &Listing) -> Option<PathBuf> {
@@ -316,12 +356,12 @@ fn find_partly_listed_file(listing: &Listing) -> Option<PathBuf> {
     unlisted_counts.into_iter().find(|(_, count)| *count > 0).map(|(path, _)| path.into())
 }
 
-/// Returns whether any write after `scan_time` must give the file another change time.
-fn has_settled(metadata: &Metadata, scan_time: SystemTime) -> bool {
-    let has_fraction = metadata.ctime_nsec() != 0;
-    let resolution = if has_fraction { TIMESTAMP_RESOLUTION } else { COARSE_TIMESTAMP_RESOLUTION };
-    let change_time = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-    UNIX_EPOCH + change_time + resolution < scan_time
+fn get_version(metadata: &Metadata) -> Version {
+    (metadata.ctime(), metadata.ctime_nsec(), metadata.len())
+}
+
+fn get_timestamp_resolution(metadata: &Metadata) -> Duration {
+    if metadata.ctime_nsec() == 0 { COARSE_TIMESTAMP_RESOLUTION } else { TIMESTAMP_RESOLUTION }
 }
 
 /// The program may remove or replace an entry at any time, which the next round sees.
@@ -339,7 +379,7 @@ fn ignore_absence<T>(result: io::Result<T>, path: &Path) -> Result<Option<T>, Mi
     }
 }
 
-fn wrap_error(path: &Path) -> impl FnOnce(io::Error) -> MirrorError {
+pub(crate) fn wrap_error(path: &Path) -> impl FnOnce(io::Error) -> MirrorError {
     move |error| match error.kind() {
         ErrorKind::PermissionDenied => {
             MirrorError::Unsupported { description: "the unreadable file", path: path.into() }

@@ -4,17 +4,26 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File, Permissions},
     io::{self, ErrorKind},
-    os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink},
-    path::{Component, Path, PathBuf},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown, symlink},
+    path::{Path, PathBuf},
+    thread,
 };
 
-use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
+use rustix::{
+    fs::{
+        AtFlags, CWD, FallocateFlags, FileType, IFlags, Mode, OFlags, Timespec, Timestamps,
+        UTIME_OMIT,
+    },
+    io::Errno,
+};
 
 use crate::{
-    Attributes, Change, DirectoryId, FileIdentity, Kind, MirrorError, MirrorRecord,
-    list_user_attributes,
+    Attributes, Change, DirectoryId, EntryPath, FileIdentity, Kind, MirrorError, MirrorRecord,
+    attributes::{replace_extended_attributes, replace_flags},
 };
 
+/// Concurrent syncs share the file system's journal commits and the disk's cache flushes.
+const MAX_SYNC_THREAD_COUNT: usize = 16;
 const OWNER_ACCESS: u32 = 0o700;
 const PERMISSION_MASK: u32 = 0o7777;
 
@@ -27,6 +36,8 @@ pub struct MirrorTarget {
     created_paths: BTreeSet<PathBuf>,
     /// Each entry's own identity, and that of its original.
     identities: BTreeMap<PathBuf, [FileIdentity; 2]>,
+    /// The files and directories that have changed since the last [`Self::sync_changes`].
+    unsynced_paths: BTreeSet<PathBuf>,
     /// The file of the latest write.
     open_file: Option<(PathBuf, File)>,
 }
@@ -38,6 +49,7 @@ impl MirrorTarget {
             is_shared: false,
             created_paths: BTreeSet::new(),
             identities: BTreeMap::new(),
+            unsynced_paths: BTreeSet::new(),
             open_file: None,
         }
     }
@@ -55,20 +67,37 @@ impl MirrorTarget {
         self.identities.values().copied()
     }
 
-    /// Keeps the files, and returns once they are durable. The program may run meanwhile.
-    pub fn commit(mut self) -> io::Result<()> {
-        let sync_entry = |path: PathBuf| match path.symlink_metadata()? {
-            metadata if metadata.is_file() || metadata.is_dir() => File::open(path)?.sync_all(),
-            _ => Ok(()),
+    /// Returns once all changes so far are durable. After an error the copy is useless.
+    pub fn sync_changes(&mut self) -> Result<(), MirrorError> {
+        let (root, paths) = (&self.root, Vec::from_iter(std::mem::take(&mut self.unsynced_paths)));
+        let sync_paths = |paths: &[PathBuf]| {
+            paths.iter().try_for_each(|path| {
+                (EntryPath::resolve(root, path)
+                    .and_then(|it| open_with_access(&it, false)?.sync_all()))
+                .map_err(|error| MirrorError::Io { path: path.clone(), error })
+            })
         };
-        let paths = std::mem::take(&mut self.created_paths).into_iter().chain([PathBuf::new()]);
-        // The program may have renamed any file by now.
-        (paths.map(|path| self.root.join(path)).try_for_each(sync_entry))
-            .or_else(|_| Ok(rustix::fs::syncfs(File::open(&self.root)?)?))
+        let mut chunks = paths.chunks(paths.len().div_ceil(MAX_SYNC_THREAD_COUNT).max(1));
+        let own_chunk = chunks.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let spawn_worker = |chunk| {
+                (thread::Builder::new().spawn_scoped(scope, move || sync_paths(chunk)), chunk)
+            };
+            let workers = Vec::from_iter(chunks.map(spawn_worker));
+            sync_paths(own_chunk)?;
+            workers.into_iter().try_for_each(|(worker, chunk)| match worker {
+                Ok(worker) => worker.join().unwrap_or_else(|it| std::panic::resume_unwind(it)),
+                Err(_) => sync_paths(chunk),
+            })
+        })
+    }
+
+    /// Keeps the files.
+    pub fn commit(mut self) {
+        self.created_paths.clear();
     }
 
     fn apply_change(&mut self, path: &Path, change: Change) -> io::Result<()> {
-        let full_path = self.resolve_path(path)?;
         if matches!(change, Change::Remove) {
             self.identities.remove(path);
         }
@@ -86,30 +115,47 @@ impl MirrorTarget {
                 }
             }
             Change::Create(kind, original) => {
-                run_with_access(get_parent(&full_path), || self.create_entry(&full_path, &kind))?;
+                let entry = EntryPath::resolve(&self.root, path)?;
+                run_with_access(get_parent(&entry), || self.create_entry(&entry, &kind))?;
                 self.created_paths.insert(path.into());
-                let metadata = full_path.symlink_metadata()?;
+                let metadata = entry.symlink_metadata()?;
                 self.identities.insert(path.into(), [(metadata.dev(), metadata.ino()), original]);
+                self.mark_unsynced(path, &metadata);
+                self.unsynced_paths.insert(get_parent(path).into());
             }
             Change::Remove => {
                 self.open_file = None;
                 self.created_paths.remove(path);
-                remove_entry(&full_path)?;
+                self.unsynced_paths.remove(path);
+                self.unsynced_paths.insert(get_parent(path).into());
+                remove_entry(&EntryPath::resolve(&self.root, path)?)?;
             }
             Change::Write { offset, content } => {
-                self.open_for_writing(full_path)?.write_all_at(&content, offset)?;
+                self.open_for_writing(path)?.write_all_at(&content, offset)?;
             }
-            Change::SetLength(length) => self.open_for_writing(full_path)?.set_len(length)?,
-            Change::SetAttributes(attributes) => self.set_attributes(&full_path, attributes)?,
+            Change::SetLength(length) => self.open_for_writing(path)?.set_len(length)?,
+            Change::Allocate { offset, length } => {
+                let file = self.open_for_writing(path)?;
+                match rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, offset, length) {
+                    // No program can reserve space on such a file system.
+                    Err(Errno::NOTSUP) => {}
+                    result => result?,
+                }
+            }
+            Change::SetFlags(bits) => {
+                let file = open_with_access(&EntryPath::resolve(&self.root, path)?, false)?;
+                replace_flags(&file, IFlags::from_bits_retain(bits))?;
+                self.unsynced_paths.insert(path.into());
+            }
+            Change::SetAttributes(attributes) => self.set_attributes(path, attributes)?,
         }
         Ok(())
     }
 
-    fn resolve_path(&self, path: &Path) -> io::Result<PathBuf> {
-        match path.components().all(|it| matches!(it, Component::Normal(_))) {
-            true => Ok(self.root.join(path)),
-            false => Err(io::Error::other("the path leaves the directory")),
-        }
+    /// The sync of its directory covers an entry of any other kind.
+    fn mark_unsynced(&mut self, path: &Path, metadata: &fs::Metadata) {
+        let can_sync = metadata.is_file() || metadata.is_dir();
+        self.unsynced_paths.insert(if can_sync { path } else { get_parent(path) }.into());
     }
 
     fn create_entry(&self, path: &Path, kind: &Kind) -> io::Result<()> {
@@ -118,30 +164,40 @@ impl MirrorTarget {
             Kind::File => File::create_new(path).map(drop),
             Kind::Fifo => Ok(rustix::fs::mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0)?),
             Kind::SymbolicLink(target) => symlink(target, path),
-            Kind::HardLink(first) => fs::hard_link(self.resolve_path(Path::new(first))?, path),
+            Kind::HardLink(first) => {
+                fs::hard_link(&*EntryPath::resolve(&self.root, Path::new(first))?, path)
+            }
         }
     }
 
-    fn open_for_writing(&mut self, path: PathBuf) -> io::Result<&File> {
-        let file = match self.open_file.take().filter(|(open_path, _)| *open_path == path) {
+    fn open_for_writing(&mut self, path: &Path) -> io::Result<&File> {
+        let file = match self.open_file.take().filter(|(open_path, _)| open_path == path) {
             Some((_, file)) => file,
-            None => run_with_access(&path, || File::options().write(true).open(&path))?,
+            None => open_with_access(&EntryPath::resolve(&self.root, path)?, true)?,
         };
-        Ok(&self.open_file.insert((path, file)).1)
+        self.unsynced_paths.insert(path.into());
+        Ok(&self.open_file.insert((path.into(), file)).1)
     }
 
-    fn set_attributes(&mut self, path: &Path, attributes: Attributes) -> io::Result<()> {
+    fn set_attributes(&mut self, relative_path: &Path, attributes: Attributes) -> io::Result<()> {
         // A file that is open for writing cannot be executed.
         self.open_file = None;
+        let path = &*EntryPath::resolve(&self.root, relative_path)?;
         let (metadata, root) = (path.symlink_metadata()?, self.root.metadata()?);
         let user_id = attributes.user_id.unwrap_or(root.uid());
         let group_id = attributes.group_id.unwrap_or(root.gid());
-        if (user_id, group_id) != (metadata.uid(), metadata.gid()) {
+        let mut is_changed = (user_id, group_id) != (metadata.uid(), metadata.gid());
+        if is_changed {
             lchown(path, Some(user_id), Some(group_id))?;
         }
         if !metadata.is_symlink() {
-            run_with_access(path, || replace_user_attributes(path, &attributes.extended))?;
+            is_changed |= metadata.mode() != attributes.mode;
+            is_changed |=
+                run_with_access(path, || replace_extended_attributes(path, &attributes.extended))?;
             fs::set_permissions(path, Permissions::from_mode(attributes.mode & PERMISSION_MASK))?;
+        }
+        if is_changed {
+            self.mark_unsynced(relative_path, &metadata);
         }
         let (tv_sec, tv_nsec) = attributes.modification_time;
         let times = Timestamps {
@@ -155,7 +211,7 @@ impl MirrorTarget {
 impl Drop for MirrorTarget {
     fn drop(&mut self) {
         for path in self.created_paths.iter().rev() {
-            let _ = remove_entry(&self.root.join(path));
+            let _ = EntryPath::resolve(&self.root, path).and_then(|entry| remove_entry(&entry));
         }
     }
 }
@@ -167,14 +223,13 @@ fn remove_entry(path: &Path) -> io::Result<()> {
     run_with_access(get_parent(path), remove)
 }
 
-fn replace_user_attributes(path: &Path, expected: &[(Vec<u8>, Vec<u8>)]) -> io::Result<()> {
-    for name in list_user_attributes(path)? {
-        rustix::fs::lremovexattr(path, &name[..])?;
-    }
-    for (name, value) in expected {
-        rustix::fs::lsetxattr(path, &name[..], value, XattrFlags::empty())?;
-    }
-    Ok(())
+fn open_with_access(path: &Path, is_writable: bool) -> io::Result<File> {
+    let mut options = File::options();
+    options
+        .read(!is_writable)
+        .write(is_writable)
+        .custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+    run_with_access(path, || options.open(path))
 }
 
 fn get_parent(path: &Path) -> &Path {

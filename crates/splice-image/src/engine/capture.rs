@@ -72,7 +72,9 @@ pub(crate) fn run_source(
         stop_interval: MIN_STOP_INTERVAL,
         has_failed_stop: false,
     };
-    match capture.handle_commands(&commands) {
+    let result = capture.handle_commands(&commands);
+    program.monitor.writers.reset();
+    match result {
         Ok(Some(tree)) => {
             files.temporary.lock().remove_files();
             std::thread::sleep(TEARDOWN_DELAY);
@@ -166,7 +168,7 @@ impl Capture<'_> {
         program.supervisor.run(|| function(self))
     }
 
-    fn send_header(&self) -> Result<()> {
+    fn send_header(&mut self) -> Result<()> {
         let launch = self.program.get_launch()?;
         let host = HostIdentity::read(
             &Tracee::open(launch.root.clone())?,
@@ -186,9 +188,31 @@ impl Capture<'_> {
         if let Some(path) = &self.program.options.working_directory {
             self.files.set_directory(DirectorySource::open(&launch.root, path)?);
         }
-        self.files.send_directories(std::iter::empty())?;
+        self.send_files(None)?;
         self.files.add_host_files(&list_processes(self.program));
         self.writer.send(&Record::CompareHosts)
+    }
+
+    /// Copies a round of the files that move. `tree` is the program if it is stopped.
+    ///
+    /// The first content is read only after a stop, so that a quiet file is read once.
+    fn send_files(&mut self, tree: Option<&StoppedTree>) -> Result<()> {
+        let (files, writers) = (self.files, &self.program.monitor.writers);
+        let Some(settle_time) = files.send_directories()?.filter(|_| !writers.is_active()) else {
+            return Ok(());
+        };
+        if let Some(tree) = tree {
+            writers.record_stop(tree)?;
+        } else {
+            std::thread::sleep(settle_time.saturating_duration_since(Instant::now()));
+            // This stop does not update the skeleton.
+            let last_stop = self.last_stop;
+            self.retry_refusals(|capture| {
+                capture.run_as_tracer(|it| writers.record_stop(&it.stop_program(true)?))
+            })?;
+            self.last_stop = last_stop;
+        }
+        files.send_directories().map(drop)
     }
 
     fn apply_reply(&mut self, reply: &[u8]) -> Result<()> {
@@ -198,8 +222,7 @@ impl Capture<'_> {
     }
 
     fn copy_round(&mut self) -> Result<()> {
-        self.files
-            .send_directories(self.tracked.processes.values().map(|it| &*it.tracee.process))?;
+        self.send_files(None)?;
         if self.last_stop.is_none() {
             self.files.add_large_files(&list_processes(self.program));
         }
@@ -256,9 +279,6 @@ impl Capture<'_> {
     /// Stops the program, and sends the changes of its processes and threads.
     fn stop_and_send_tree(&mut self, is_final: bool) -> Result<StoppedTree> {
         let tree = self.stop_program(!is_final)?;
-        if is_final {
-            self.files.send_directories(tree.list_live().map(|stopped| &*stopped.process))?;
-        }
         let refusals = RefusalList::default();
         for stopped in &tree.processes {
             refusals.filter_result(
@@ -267,6 +287,12 @@ impl Capture<'_> {
             )?;
         }
         refusals.check()?;
+        if self.program.monitor.writers.is_active() {
+            self.program.monitor.writers.record_stop(&tree)?;
+        }
+        if is_final {
+            self.send_files(Some(&tree))?;
+        }
         // A retry would find the tracked processes ahead of the target's, so this is no refusal.
         let result = self.tracked.synchronize(&mut self.tracer, &tree, self.files);
         let update = result.map_err(|error| anyhow::anyhow!("{error:#}"))?;

@@ -53,8 +53,6 @@ pub struct FileCatalog<'a> {
     shared_memory: Mutex<SharedMemoryCopier>,
     directory: Mutex<Option<DirectorySource>>,
     pub temporary: Mutex<TemporarySource>,
-    /// The files that the program may have written through a mapping during this move.
-    mapped_inodes: Mutex<HashSet<u64>>,
     /// The mapped files that the target lacks, or has in another version.
     differing_paths: Mutex<HashSet<PathBuf>>,
 }
@@ -70,7 +68,6 @@ impl<'a> FileCatalog<'a> {
             shared_memory: Mutex::default(),
             directory: Mutex::default(),
             temporary: Mutex::new(TemporarySource::new(write_log.clone())),
-            mapped_inodes: Mutex::default(),
             differing_paths: Mutex::default(),
         })
     }
@@ -80,19 +77,15 @@ impl<'a> FileCatalog<'a> {
     }
 
     /// Copies a round of the working directory and the temporary files. Only their files so far
-    /// can be added afterwards. The copy is exact if `processes` are stopped.
-    pub fn send_directories<'p>(&self, processes: impl Iterator<Item = &'p Process>) -> Result<()> {
+    /// can be added afterwards. The copy is exact if the program is in a recorded stop.
+    ///
+    /// Returns [`MirrorSource::get_settle_time`](splice_mirror::MirrorSource::get_settle_time).
+    pub fn send_directories(&self) -> Result<Option<std::time::Instant>> {
+        let state = self.program.monitor.writers.get_writer_state()?;
         let (mut directory, mut temporary) = (self.directory.lock(), self.temporary.lock());
-        let mut mapped_inodes = self.mapped_inodes.lock();
-        let has_files =
-            !temporary.is_empty() || directory.as_ref().is_some_and(|it| !it.is_empty());
-        for process in processes.filter(|_| has_files) {
-            let text = process.read_file("maps").unwrap_or_default();
-            let entries = parse_mappings(&text)?.into_iter().filter(MapsEntry::is_shared);
-            mapped_inodes.extend(entries.map(|entry| entry.inode));
-        }
-        directory.as_mut().map_or(Ok(()), |it| it.send_changes(&mapped_inodes, self.writer))?;
-        temporary.send_changes(&mapped_inodes, self.writer)
+        let time =
+            directory.as_mut().map_or(Ok(None), |it| it.send_changes(&state, self.writer))?;
+        Ok(time.max(temporary.send_changes(&state, self.writer)?))
     }
 
     /// Fails if the last round has copied only some names of a file. Only a freeze counts them exactly.

@@ -1,13 +1,13 @@
 //! The working directory, whose files move with the program.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use rustix::fs::OFlags;
-use splice_mirror::{MirrorError, MirrorRecord, MirrorSource, MirrorTarget};
+use splice_mirror::{MirrorError, MirrorRecord, MirrorSource, MirrorTarget, WriterState};
 
 use crate::Cause;
 use crate::engine::identities::{FileIdentity, TableBuilder};
@@ -33,17 +33,15 @@ impl DirectorySource {
         Ok(Self { path: path.into(), mirror: MirrorSource::new(own_path), _directory })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.mirror.is_empty()
-    }
-
+    /// Returns [`MirrorSource::get_settle_time`].
     pub fn send_changes(
         &mut self,
-        mapped_inodes: &HashSet<u64>,
+        state: &WriterState,
         writer: &RecordWriter,
-    ) -> Result<()> {
+    ) -> Result<Option<Instant>> {
         let send_record = |record| writer.send(&Record::Directory(record));
-        self.mirror.send_changes(mapped_inodes, send_record).map_err(convert_mirror_error)
+        self.mirror.send_changes(state, send_record).map_err(convert_mirror_error)?;
+        Ok(self.mirror.get_settle_time())
     }
 
     pub fn check_hard_links(&self) -> Result<(), Cause> {
@@ -83,11 +81,16 @@ impl DirectoryTarget {
         pairs.for_each(|[own, source]| builder.add_copy(own, source));
     }
 
-    /// Keeps the files, and returns once they are durable.
-    pub fn commit(self) {
-        if let Err(error) = self.mirror.commit() {
-            tracing::warn!(%error, "cannot sync the working directory");
+    pub fn sync_changes(&mut self) -> Result<()> {
+        self.mirror.sync_changes().context("sync the working directory")
+    }
+
+    /// Keeps the files.
+    pub fn commit(mut self) {
+        if let Err(error) = self.sync_changes() {
+            tracing::warn!("{error:#}");
         }
+        self.mirror.commit();
     }
 }
 

@@ -14,6 +14,7 @@ mod scratch;
 mod shared_memory;
 mod temporary;
 mod write_log;
+mod writers;
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -32,6 +33,7 @@ pub use self::root::RootDirectory;
 pub use self::scratch::ScratchDirectory;
 pub use self::temporary::{TemporaryRecord, TemporarySource, TemporaryTarget};
 pub use self::write_log::{Operation, WriteLog};
+pub use self::writers::WriterTracker;
 
 /// The index of a file's record among an image's file records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

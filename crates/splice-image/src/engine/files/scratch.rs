@@ -140,10 +140,11 @@ mod tests {
         fs::write(source.path().join("file"), content)?;
         let marker_name = "absent".into();
         target.apply_record(TemporaryRecord::Directory { path: directory.into(), marker_name })?;
-        splice_mirror::MirrorSource::new(source.path().into())
-            .send_changes(&Default::default(), |record| {
-                target.apply_record(TemporaryRecord::Change { index: 0, record })
-            })?;
+        let stop_time = Some(std::time::Instant::now());
+        splice_mirror::MirrorSource::new(source.path().into()).send_changes(
+            &splice_mirror::WriterState { stop_time, ..Default::default() },
+            |record| target.apply_record(TemporaryRecord::Change { index: 0, record }),
+        )?;
         let paths = vec![(directory.join("file").into(), get_identity(&source.path().metadata()?))];
         target.publish_files(paths, &mut TableBuilder::default()).map(|_| target)
     }

@@ -11,11 +11,12 @@ use std::io::{self, ErrorKind};
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
-use splice_mirror::{MirrorRecord, MirrorSource, MirrorTarget};
+use splice_mirror::{EntryPath, MirrorRecord, MirrorSource, MirrorTarget, WriterState};
 
 use super::directory::{convert_mirror_error, describe_changed_file};
 use super::paths::is_runtime_cache;
@@ -60,15 +61,12 @@ impl TemporarySource {
         Self { log, directories: Vec::new(), paths: BTreeSet::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.paths.is_empty()
-    }
-
+    /// Returns the latest [`MirrorSource::get_settle_time`].
     pub fn send_changes(
         &mut self,
-        mapped_inodes: &HashSet<u64>,
+        state: &WriterState,
         writer: &RecordWriter,
-    ) -> Result<()> {
+    ) -> Result<Option<Instant>> {
         self.paths = self.log.list_temporary_paths();
         let mut selections = BTreeMap::<&PathBuf, Vec<PathBuf>>::new();
         for path in &self.paths {
@@ -86,10 +84,10 @@ impl TemporarySource {
             mirror.select_paths(selections.remove(path).unwrap_or_default());
             let send_record =
                 |record| writer.send(&Record::Temporary(TemporaryRecord::Change { index, record }));
-            (mirror.send_changes(mapped_inodes, send_record).map_err(convert_mirror_error))
+            (mirror.send_changes(state, send_record).map_err(convert_mirror_error))
                 .with_context(|| format!("copy the files in {}", path.display()))?;
         }
-        Ok(())
+        Ok(self.directories.iter().filter_map(|it| it.mirror.get_settle_time()).max())
     }
 
     /// Returns the index of the directory and the mirror's id of the file.
@@ -130,9 +128,7 @@ impl TemporarySource {
     /// Removes the files after the release, unless the target has the same directory.
     pub fn remove_files(&mut self) {
         for directory in self.directories.iter().filter(|it| it.marker_path.exists()) {
-            remove_entries(
-                self.list_paths_in(directory).map(|it| self.log.get_root().translate_path(it)),
-            );
+            remove_entries(self.log.get_root(), self.list_paths_in(directory));
         }
         // The caller's process may exit as soon as the program has been killed.
         self.directories.clear();
@@ -170,7 +166,7 @@ impl SourceDirectory {
 pub struct TemporaryTarget {
     /// `None` for a directory that the source has too.
     directories: Vec<Option<StagingDirectory>>,
-    /// As the engine names them. A directory precedes its entries.
+    /// A directory precedes its entries.
     published_paths: Vec<PathBuf>,
     /// The files that the program has open or mapped, or had during this move.
     used_paths: HashSet<PathBuf>,
@@ -225,16 +221,23 @@ impl TemporaryTarget {
         })
     }
 
-    /// Makes the files durable and gives them their names. Returns those of `paths`, the source's
+    pub fn sync_changes(&mut self) -> Result<()> {
+        let directories = self.directories.iter_mut().flatten();
+        let mut mirrors = directories.filter_map(|directory| directory.mirror.as_mut());
+        mirrors.try_for_each(MirrorTarget::sync_changes).context("sync the temporary files")
+    }
+
+    /// Gives the files their names. Returns those of `paths`, the source's
     /// list, that are the program's on this host: a directory may exist already.
     pub fn publish_files(
         &mut self,
         paths: Vec<(OsString, FileIdentity)>,
         identities: &mut TableBuilder,
     ) -> Result<Vec<PathBuf>> {
+        self.sync_changes()?;
         let (root, mut foreign_paths) = (self.log.get_root(), HashSet::new());
         for directory in self.directories.iter_mut().flatten() {
-            directory.mirror.take().map(MirrorTarget::commit).transpose()?;
+            directory.mirror.take().into_iter().for_each(MirrorTarget::commit);
             let relative_paths =
                 paths.iter().filter_map(|it| Path::new(&it.0).strip_prefix(&directory.path).ok());
             directory.scratch.list_copies(
@@ -252,7 +255,7 @@ impl TemporaryTarget {
                 }
                 let cause = match renameat_with(CWD, &from, CWD, &to, RenameFlags::NOREPLACE) {
                     Ok(()) => {
-                        self.published_paths.extend(list_tree(to));
+                        self.published_paths.extend(list_tree(root, path));
                         continue;
                     }
                     Err(rustix::io::Errno::EXIST) => format!("has another {}", path.display()),
@@ -316,7 +319,7 @@ impl TemporaryTarget {
 
 impl Drop for TemporaryTarget {
     fn drop(&mut self) {
-        remove_entries(self.published_paths.drain(..));
+        remove_entries(self.log.get_root(), self.published_paths.iter());
     }
 }
 
@@ -326,11 +329,11 @@ fn list_entries(root: &RootDirectory, directory: &Path) -> io::Result<Vec<PathBu
 }
 
 /// Returns `path` and everything below it. A directory precedes its entries.
-fn list_tree(path: PathBuf) -> Vec<PathBuf> {
+fn list_tree(root: &RootDirectory, path: PathBuf) -> Vec<PathBuf> {
     let (mut paths, mut index) = (vec![path], 0);
     while let Some(path) = paths.get(index) {
-        if path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
-            paths.extend(fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path()));
+        if root.find_metadata(path).is_some_and(|metadata| metadata.is_dir()) {
+            paths.extend(list_entries(root, path).unwrap_or_default());
         }
         index += 1;
     }
@@ -338,8 +341,11 @@ fn list_tree(path: PathBuf) -> Vec<PathBuf> {
 }
 
 /// A directory precedes its entries in `paths`. It remains if another program has files in it.
-fn remove_entries(paths: impl DoubleEndedIterator<Item = PathBuf>) {
+fn remove_entries<'a>(root: &RootDirectory, paths: impl DoubleEndedIterator<Item = &'a PathBuf>) {
     for path in paths.rev() {
-        let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir(&path));
+        let relative_path = path.strip_prefix("/").unwrap_or(path);
+        if let Ok(entry) = EntryPath::resolve(&root.translate_path(Path::new("/")), relative_path) {
+            let _ = fs::remove_file(&*entry).or_else(|_| fs::remove_dir(&*entry));
+        }
     }
 }

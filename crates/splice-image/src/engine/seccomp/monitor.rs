@@ -14,6 +14,7 @@ use super::filter::AUDIT_ARCH_X86_64;
 use super::observations::Observations;
 use super::writes::{CWD, CallDecoder, is_writing_call, record_writing_call};
 use crate::engine::descriptors::inotify::WatchedPaths;
+use crate::engine::files::WriterTracker;
 use crate::engine::identities::{IDENTITY_CALLS, IdentityTable, translate_result};
 use crate::engine::program::Launch;
 use crate::engine::sys::ptrace::{
@@ -30,6 +31,7 @@ pub struct Monitor {
     pub launch: OnceLock<Launch>,
     pub observations: Mutex<Observations>,
     pub watched_paths: Mutex<WatchedPaths>,
+    pub writers: WriterTracker,
     pub continuations: Mutex<Continuations>,
     /// It is set before a restored program runs.
     pub identities: OnceLock<IdentityTable>,
@@ -132,6 +134,7 @@ impl Monitor {
         }
         match (call, self.launch.get()) {
             (Some(call), _) if IDENTITY_CALLS.contains(&call) => {}
+            (Some(Sysno::mmap), _) => self.writers.record_mapping(tid, data.args[4] as i32),
             (Some(Sysno::inotify_add_watch), Some(launch)) => {
                 let decoder = CallDecoder { log: &launch.write_log, host_tid: tid as u32 };
                 let should_follow = data.args[2] as u32 & libc::IN_DONT_FOLLOW == 0;

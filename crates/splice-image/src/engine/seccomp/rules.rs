@@ -53,7 +53,7 @@ pub const ALLOWED_CALLS: &[Sysno] = &[
     // Writing through a descriptor, whose `open` was reported.
     ftruncate, fallocate,
     // Memory. The scan refuses unknown mapping flags.
-    mmap, munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
+    munmap, mremap, mprotect, brk, msync, mincore, mlock, mlock2, munlock, munlockall,
     pkey_alloc, pkey_free, pkey_mprotect, membarrier, get_mempolicy, set_mempolicy, move_pages, process_vm_readv,
     process_vm_writev,
     // System V IPC. `semop` is reported, because its flags are in memory.
@@ -101,6 +101,7 @@ pub fn list_call_rules() -> Vec<CallRules> {
     let mut rules = vec![
         build_open_rules(openat, 2),
         build_open_rules(open, 1),
+        build_mmap_rules(),
         build_setsockopt_rules(),
         build_fcntl_rules(),
         build_value_rules(ioctl, 1, Action::Allow, &[(&[FIOSETOWN, SIOCSPGRP], Action::Report)]),
@@ -148,6 +149,17 @@ fn build_open_rules(call: Sysno, argument_index: u32) -> CallRules {
     let is_read_only =
         Condition { argument_index, mask: (WRITE_FLAGS | libc::O_DIRECT) as u32, value: 0 };
     CallRules { call, cases: vec![(vec![is_read_only], Action::Allow)], default: Action::Report }
+}
+
+/// A write through a shared mapping of a file leaves no trace, so a move must see the mapping.
+fn build_mmap_rules() -> CallRules {
+    let mask = (libc::MAP_SHARED | libc::MAP_ANONYMOUS) as u32;
+    let is_shared_file = Condition { argument_index: 3, mask, value: libc::MAP_SHARED as u32 };
+    CallRules {
+        call: mmap,
+        cases: vec![(vec![is_shared_file], Action::Report)],
+        default: Action::Allow,
+    }
 }
 
 fn build_fcntl_rules() -> CallRules {
