@@ -150,6 +150,12 @@ pub struct GatewayHeartbeat {
     pub supports_replicas: bool,
     /// The services whose holder has announced its finish on a link, each with that holder's generation.
     pub finished_generations: std::collections::BTreeMap<ServiceId, splice_proto::id::Generation>,
+    /// For each service with `is_holder_suspected`, the highest epoch from which this process has
+    /// accepted anything, as of `applied_version`. A missing service may have accepted from any epoch.
+    pub accepted_epochs: std::collections::BTreeMap<ServiceId, splice_proto::id::Epoch>,
+    /// `None` in the first process of a gateway. It changes with each upgrade and when the last earlier
+    /// process exits, and `accepted_epochs` covers only the time since then.
+    pub upgrade_id: Option<u64>,
     /// The outbound connections of each service that has any.
     pub outbound_connection_counts: std::collections::BTreeMap<ServiceId, u64>,
     /// Its peer port, if it can take part in an evacuation.

@@ -139,6 +139,9 @@ pub enum InstanceReport {
     ReplicaAddressSettled { epoch: Epoch },
     /// A declared transfer can deploy another program. `MovesAsImage` follows if it has an image.
     RunsAdapter { adapter: crate::AdapterProgram },
+    /// The source has released to `epoch`, but keeps its frozen state, because the target has not
+    /// confirmed its activation. It needs `InstanceView::may_retain_state`.
+    StateRetained { epoch: Epoch },
 }
 
 /// Part of the refusal of a target that was launched for an adapter's image, and can restore none.
@@ -190,6 +193,7 @@ impl InstanceReport {
         matches!(
             self,
             Self::HolderLost { .. }
+                | Self::StateRetained { .. }
                 | Self::ReplicaLost { .. }
                 | Self::ReplicaQueryAcknowledged { .. }
                 | Self::ReplicaQueryAnswered { .. }

@@ -322,6 +322,13 @@ pub struct InstanceView {
     /// The holder's host shuts down or reaches no gateway, so its replica must not prevent a move.
     #[serde(default)]
     pub is_holder_departing: bool,
+    /// The source of the granted move may keep its frozen state after its release, for a recall.
+    #[serde(default)]
+    pub may_retain_state: bool,
+    /// The holder's epoch in the latest confirmed recall. A source that the route names in this epoch
+    /// resumes, because every gateway has fenced its target without having accepted anything from it.
+    #[serde(default)]
+    pub recalled_epoch: Epoch,
     /// The address to which this replica changes, until it reports `ReplicaAddressSettled`.
     #[serde(default)]
     pub next_address: Option<AssignedAddress>,

@@ -88,6 +88,8 @@ pub(crate) struct Backend<L> {
     pub(crate) move_id: Option<MoveId>,
     /// The epoch of the target of `move_id`.
     pub(crate) granted_epoch: Option<Epoch>,
+    /// The service's `accepted_epoch` is at least this.
+    pub(crate) accepted_epoch: Epoch,
     /// Link failures since the holder's last input. Only the first few are logged.
     pub(crate) failure_count: u32,
     pub(crate) traffic: WorkerTraffic,
@@ -150,6 +152,7 @@ impl<L: Copy> Backend<L> {
             class,
             upstream,
             reset_count: 0,
+            accepted_epoch: Epoch::default(),
             links: Vec::new(),
             can_share_link: false,
             client_counter: Counter::default(),
@@ -303,6 +306,13 @@ impl<L: Copy> Backend<L> {
         }
         self.traffic.message_count += sent_count;
         self.traffic.flush_counts(&self.service.traffic);
+    }
+
+    /// Records that input of `epoch` has had an effect, which rules out a recall from that epoch.
+    pub(crate) fn record_accepted_input(&mut self, epoch: Epoch) {
+        let mut highest = self.service.accepted_epoch.lock();
+        *highest = epoch.max(*highest);
+        self.accepted_epoch = *highest;
     }
 
     pub(crate) fn record_link_failure(&mut self) {

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use splice_proto::{
     budget::Pool,
-    id::{Generation, ServiceId},
+    id::{Epoch, Generation, ServiceId},
     listen::Refusals,
     route::{Placement, Route},
 };
@@ -31,6 +31,8 @@ pub struct Service {
     pub(crate) followed_holder: Mutex<Option<(Generation, Placement)>>,
     /// The latest generation whose holder has announced its finish.
     pub(crate) finished_generation: Mutex<Option<Generation>>,
+    /// The highest epoch whose input has changed a tunnel in this process.
+    pub(crate) accepted_epoch: Mutex<Epoch>,
     /// The workers that have carried its connections. Reusing them reuses their links.
     worker_indexes: Mutex<Vec<usize>>,
     pub(crate) connection_count: AtomicUsize,
@@ -69,6 +71,7 @@ impl Service {
             route: Mutex::new(Some(route)),
             followed_holder: Mutex::default(),
             finished_generation: Mutex::default(),
+            accepted_epoch: Mutex::default(),
             worker_indexes: Mutex::default(),
             connection_count: AtomicUsize::new(0),
             traffic: SharedTraffic::default(),

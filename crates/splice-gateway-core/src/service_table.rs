@@ -15,7 +15,7 @@ use splice_api::{
     BanChanges, FormerFlowChanges, GatewayGroup, GatewayInventory, GatewayService, GatewayView,
     ListenUrl, MIN_RESTORED_VERSION, WatchEvent,
 };
-use splice_proto::id::{Generation, Incarnation, InstanceId, MapVersion, ServiceId};
+use splice_proto::id::{Epoch, Generation, Incarnation, InstanceId, MapVersion, ServiceId};
 
 pub use self::peer_routes::{HolderAnswer, HolderQuery};
 use crate::{
@@ -238,6 +238,12 @@ impl ServiceTable {
         self.iter_services()
             .filter_map(|service| Some((service.id, (*service.finished_generation.lock())?)))
             .collect()
+    }
+
+    /// Returns the tunnels' part of `accepted_epochs` in a `GatewayHeartbeat`. Call it after reading the
+    /// applied version, so that it covers all input that preceded a fence.
+    pub fn list_accepted_epochs(&self) -> BTreeMap<ServiceId, Epoch> {
+        self.suspects.iter().map(|id| (*id, *self.services[id].0.accepted_epoch.lock())).collect()
     }
 
     /// Records that the heartbeat that was built at `build_time` has been accepted.

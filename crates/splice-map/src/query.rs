@@ -318,6 +318,9 @@ pub(crate) fn describe_holder_wait(service: &ServiceRecord) -> Option<String> {
         let host = &service.get_instance(query.instance_id)?.host;
         return Some(format!("the instance on host {host} to answer whether it is active"));
     }
+    if service.is_recall_pending() {
+        return Some("every gateway to drop the lost target of its move".to_owned());
+    }
     if service.replication.deposed_id.is_some() {
         return Some(format!("the replica on host {} to activate", service.get_holder()?.host));
     }

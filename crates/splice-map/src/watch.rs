@@ -153,6 +153,8 @@ impl RouteMap {
                 min_redirect_epoch: None,
                 accepts_termination_deadline: false,
                 is_holder_departing: false,
+                may_retain_state: false,
+                recalled_epoch: Epoch::default(),
                 next_address: None,
                 outbound: Default::default(),
             };
@@ -196,6 +198,8 @@ impl RouteMap {
             min_redirect_epoch: self.cluster.is_version_4().then_some(service.redirects.min_epoch),
             accepts_termination_deadline: self.cluster.is_version_5(),
             is_holder_departing: service.is_holder_departing(),
+            may_retain_state: service.may_retain_state(&self.cluster),
+            recalled_epoch: service.recovery.recalled_epoch,
             next_address: instance.get_next_address(),
             outbound: service.describe_outbound_view(&self.cluster),
         };

@@ -114,6 +114,9 @@ impl ProcessTable {
         for process in self.processes.values() {
             // An old process may have heard a holder that the newest cannot reach.
             heartbeat.holder_silences_ms.clear();
+            // It does not report what it has accepted, so the record starts anew at its exit.
+            heartbeat.accepted_epochs.clear();
+            heartbeat.upgrade_id = Some(0);
             let latest = process.heartbeat.as_ref();
             heartbeat.release = heartbeat.release.min(latest.and_then(|(_, it)| it.release));
             let finishes = latest.iter().flat_map(|(_, it)| &it.finished_generations);

@@ -59,7 +59,10 @@ fn node_reports_the_holders_of_each_process_that_answers() {
         [(0, create_heartbeat(&[1], &[2, 3])), (60, create_heartbeat(&[3], &[2]))]
     {
         let heartbeat = merge_heartbeat(&table, elapsed_s, create_heartbeat(&[3], &[2]));
-        assert_eq!(heartbeat, GatewayHeartbeat { connection_count: 2, ..expected });
+        assert_eq!(
+            heartbeat,
+            GatewayHeartbeat { connection_count: 2, upgrade_id: Some(0), ..expected }
+        );
     }
 }
 

@@ -182,6 +182,10 @@ impl<L: Copy> WorkerCore<L> {
                 upstream::Action::Finished { generation } => {
                     let mut latest = backend.service.finished_generation.lock();
                     *latest = latest.max(Some(generation));
+                    drop(latest);
+                    if let Some(holder) = backend.upstream.holder() {
+                        backend.record_accepted_input(holder.epoch);
+                    }
                 }
                 upstream::Action::Ready => {}
             }
@@ -224,11 +228,16 @@ impl<L: Copy> WorkerCore<L> {
     ) {
         let (backend, now) = (&mut self.backends[user.service], self.now);
         backend.traffic.record_link_transfer(messages.len());
+        let progress =
+            (backend.accepted_epoch < epoch).then(|| backend.upstream.get_input_progress());
         while let Some(event) = backend.upstream.poll_input(user.id, &mut messages, now) {
             if let Event::Data { stream, .. } | Event::Datagram { connection: stream, .. } = event {
                 self.budget.activity.record_stream((user.service, stream));
             }
             backend.dispatch_event(event, handle_event);
+        }
+        if progress.is_some_and(|previous| previous != backend.upstream.get_input_progress()) {
+            backend.record_accepted_input(epoch);
         }
         // The target's first input can both announce the move and end its stall.
         self.run_upstream_actions(user.service);

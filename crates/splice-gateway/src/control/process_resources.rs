@@ -24,6 +24,7 @@ impl ProcessResources {
         let identity = ProcessIdentity {
             boot_id: rand::random(),
             quic_process_index: 0,
+            upgrade_id: None,
             forwarding_socket: None,
         };
         Ok((resources, identity))

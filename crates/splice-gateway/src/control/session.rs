@@ -415,9 +415,12 @@ impl Session {
                 )
             },
             finished_generations: services.list_finished_generations(),
+            accepted_epochs: services.list_accepted_epochs(),
+            upgrade_id: data_path.upgrade_id,
             relayed_refusals: services.fences.list_acknowledged_versions(),
             ..GatewayHeartbeat::default()
         };
+        data_path.outbound.raise_accepted_epochs(&mut heartbeat.accepted_epochs);
         self.predecessors.table.borrow().merge_heartbeat(&mut heartbeat, Instant::now());
         Some(heartbeat)
     }

@@ -96,6 +96,7 @@ impl PendingUpgrade {
             |index: &u8| predecessors.iter().all(|(it, _)| it.quic.process_index != *index);
         let identity = ProcessIdentity {
             boot_id: offer.boot_id,
+            upgrade_id: Some(rand::random()),
             quic_process_index: (0..=u8::MAX)
                 .find(is_free)
                 .context("256 earlier processes still run")?,

@@ -24,7 +24,7 @@ use splice_gateway_core::Admission;
 use splice_identity::Credentials;
 use splice_outbound::{Acceptor, Driver, EventLoop, Sockets};
 use splice_proto::{
-    id::{Incarnation, ServiceId},
+    id::{Epoch, Incarnation, ServiceId},
     outbound::{LegEnd, LegRecord, ServiceAccess, SessionServer},
     settings::Settings,
 };
@@ -136,6 +136,10 @@ impl Outbound {
 
     pub(crate) fn count_legs(&self) -> BTreeMap<ServiceId, u64> {
         self.event_loop.inspect(|driver| driver.server.count_legs())
+    }
+
+    pub(crate) fn raise_accepted_epochs(&self, epochs: &mut BTreeMap<ServiceId, Epoch>) {
+        self.event_loop.inspect(|driver| driver.server.raise_accepted_epochs(epochs));
     }
 
     pub(crate) fn count_all_legs(&self) -> u64 {

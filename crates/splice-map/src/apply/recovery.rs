@@ -76,6 +76,12 @@ pub enum RecoveryStep {
         instance_ids: Vec<InstanceId>,
         incarnations: Vec<Incarnation>,
     },
+    /// Ends the recall that `version` has begun. Unless it `is_confirmed`, the service is taken over.
+    FinishRecall {
+        service_id: ServiceId,
+        version: splice_proto::id::MapVersion,
+        is_confirmed: bool,
+    },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -208,6 +214,11 @@ impl RouteMap {
                     if service.can_finish_in(generation) {
                         service.record_finish(cluster);
                     }
+                });
+            }
+            RecoveryStep::FinishRecall { service_id, version, is_confirmed } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.finish_recall(version, is_confirmed, cluster);
                 });
             }
             RecoveryStep::FinishAdoption => self.finish_adoption(),

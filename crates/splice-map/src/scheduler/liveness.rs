@@ -25,6 +25,8 @@ pub(super) struct GatewayContact {
     heard_timely_at_ms: Option<u64>,
     /// The number of those heartbeats.
     pub timely_count: u64,
+    /// The map's version when this leader first saw the heartbeat's `upgrade_id`.
+    pub upgraded_version: Option<splice_proto::id::MapVersion>,
 }
 
 #[derive(Default)]
@@ -74,6 +76,7 @@ impl GatewayContact {
             return;
         }
         heartbeat.reachable_suspects.sort_unstable();
+        self.upgraded_version.take_if(|_| heartbeat.upgrade_id != self.heartbeat.upgrade_id);
         self.heartbeat = heartbeat;
     }
 }
@@ -138,6 +141,9 @@ impl Heartbeats {
         self.gateways.retain(|_, incarnations| {
             incarnations
                 .retain(|incarnation, _| self.gateways_listed_at_ms.contains_key(incarnation));
+            for contact in incarnations.values_mut() {
+                contact.upgraded_version.get_or_insert(map.version());
+            }
             !incarnations.is_empty()
         });
     }

@@ -273,7 +273,8 @@ fn is_heard(observation: Observation, service: &ServiceRecord) -> bool {
     let is_running = |instance| is_running(observation, service, instance);
     observation.is_heard_by_gateway(service)
         || get_suspect(service).is_some_and(|suspect| has_recent_heartbeat(observation, suspect))
-        || (!service.recovery.is_unverified && service.get_holder().is_some_and(is_running))
+        || (!service.recovery.is_unverified
+            && service.get_serving_instance().is_some_and(is_running))
 }
 
 fn is_running(
@@ -417,6 +418,9 @@ fn find_blocker<'a>(
     if let Some(gateways) = describe_gateways(iter_blocking_gateways(observation, service)) {
         return Some(describe_fence_wait(service, &gateways));
     }
+    if service.is_retaining_source_queried() {
+        return None;
+    }
     let replacement = match service.has_agent() {
         true => "a live, uncordoned host with capacity and no quarantine",
         false => "an instance to join",
@@ -445,6 +449,7 @@ fn retract_loss(observation: Observation, service: &ServiceRecord) -> Option<Dec
     let recovery = &service.recovery;
     if recovery.holder_loss.is_some()
         && !recovery.is_unverified
+        && !service.is_retaining_source_queried()
         && service.get_holder().is_some_and(|holder| is_running(observation, service, holder))
     {
         let (service_id, epoch) = (service.id(), service.holder_epoch);

@@ -20,6 +20,7 @@ mod ownership;
 mod power_off;
 mod reachability;
 mod rebalance;
+mod recall;
 mod redirects;
 mod registration;
 mod replacement;

@@ -57,6 +57,7 @@ impl Observation<'_> {
         for service in self.map.iter_in_transition() {
             decisions.extend(self.check_recovery(service));
             decisions.extend(self.check_promotion(service));
+            decisions.extend(self.check_recall(service));
             decisions.extend(self.check_redirects(service));
             decisions.extend(self.check_replica(service));
             decisions.extend(self.check_evacuated_replica(service));

@@ -73,6 +73,9 @@ pub(crate) struct InstanceRecord {
     /// Set by its `RunsAdapter` report.
     #[serde(with = "As::<Since5<Option<Stored>>>")]
     pub(super) adapter: Option<splice_api::AdapterProgram>,
+    /// The epochs that recalls have given it, each with the epoch of its address.
+    #[serde(with = "As::<crate::Since6>")]
+    pub(super) address_aliases: Vec<(Epoch, Epoch)>,
 }
 
 /// Where a new instance runs.
@@ -89,11 +92,23 @@ impl InstanceRecord {
     }
 
     pub fn get_address(&self, epoch: Epoch) -> Option<&AssignedAddress> {
+        let alias = self.address_aliases.iter().find(|(alias, _)| *alias == epoch);
+        let epoch = alias.map_or(epoch, |(_, address_epoch)| *address_epoch);
         let find_address = |epoch| self.addresses.iter().find(|assigned| assigned.epoch == epoch);
         // An agent would remove an address whose epoch changes, so a promotion leaves that as it is.
         let is_promotion = self.promotion_epoch == Some(epoch);
         let first_epoch = self.replica_address.current_epoch.unwrap_or(self.first_placement.epoch);
         find_address(epoch).or(find_address(first_epoch).filter(|_| is_promotion))
+    }
+
+    /// Makes `alias` name the address that it has in `epoch`, in place of any earlier alias.
+    pub(super) fn add_address_alias(&mut self, alias: Epoch, epoch: Epoch) -> Option<()> {
+        let address_epoch = self.get_address(epoch)?.epoch;
+        self.address_aliases.retain(|(_, aliased)| {
+            *aliased != address_epoch && self.addresses.iter().any(|it| it.epoch == *aliased)
+        });
+        self.address_aliases.push((alias, address_epoch));
+        Some(())
     }
 
     /// Returns whether it occupies an address at which it will never serve again.
@@ -158,6 +173,7 @@ impl ServiceRecord {
             takeover: None,
             moves_as_image: false,
             adapter: None,
+            address_aliases: Vec::new(),
             replica_address: ReplicaAddress::default(),
         }
     }

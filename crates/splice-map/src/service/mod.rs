@@ -10,6 +10,7 @@ mod instance;
 mod move_protection;
 mod moves;
 mod ownership;
+mod recall;
 mod redirects;
 mod refusals;
 mod replica;
@@ -37,6 +38,7 @@ pub(crate) use self::{
     instance::{InstanceRecord, Location},
     moves::{DEFAULT_MAX_ATTEMPTS, MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
+    recall::Retention,
     refusals::MoveBlocker,
     replica::{MAX_SILENCE_TIMEOUT_MS, Replication},
     revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
@@ -174,6 +176,7 @@ impl ServiceRecord {
         self.route.holder.is_none()
             || query.is_some()
             || holder_fault.is_some()
+            || self.is_recall_pending()
             || self.replication.deposed_id.is_some()
     }
 
@@ -248,6 +251,7 @@ impl ServiceRecord {
         let is_suspected =
             self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))
                 || self.recovery.holder_fault.is_some()
+                || self.is_recall_pending()
                 || self.replication.is_query_deferred()
                 || (self.recovery.query.is_some() && !cluster.is_version_1());
         self.suspected_version =

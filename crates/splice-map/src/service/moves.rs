@@ -63,6 +63,9 @@ pub(crate) struct Attempt {
     pub target: Placement,
     /// Why control asked the source to abort a granted attempt.
     pub target_failure: Option<String>,
+    /// The version that launched the target.
+    #[serde(with = "As::<crate::Since6>")]
+    pub admitted_version: splice_proto::id::MapVersion,
 }
 
 /// The part of a new move that its operation determines.
@@ -269,7 +272,12 @@ impl ServiceRecord {
     ) -> Option<Placement> {
         let instances = (self.describe_placement(source), self.describe_placement(target));
         let MoveRecord { status, attempt, .. } = self.get_move_mut(move_id)?;
-        *attempt = Some(Attempt { source, target, target_failure: None });
+        *attempt = Some(Attempt {
+            source,
+            target,
+            target_failure: None,
+            admitted_version: cluster.version,
+        });
         (status.source, status.target) = instances;
         status.phase = MovePhase::Starting;
         status.epoch = Some(target.epoch);
@@ -311,6 +319,7 @@ impl ServiceRecord {
     pub fn complete_move(&mut self, epoch: Epoch, cluster: &mut Cluster) -> Option<()> {
         let grant = self.route.pending.take_if(|grant| grant.target.epoch == epoch)?;
         let source = self.route.holder?;
+        self.recovery.retention = None;
         let mut target_failure = None;
         if source.instance_id != grant.target.instance_id {
             self.replace_replica(cluster);

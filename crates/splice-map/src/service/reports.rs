@@ -64,8 +64,13 @@ impl ServiceRecord {
             InstanceReport::Active { epoch } => self.handle_active(instance_id, epoch, cluster),
             InstanceReport::Inactive { query } => {
                 if self.recovery.query.is_some_and(|open| open.instance_id == instance_id) {
+                    // The target of a retaining source lacks only the evidence of the release.
+                    self.end_retention(cluster);
                     self.handle_inactive(query, cluster);
                 }
+            }
+            InstanceReport::StateRetained { epoch } => {
+                self.handle_retained_state(instance_id, epoch, cluster);
             }
             InstanceReport::Unbound { epoch } => self.handle_unbound(instance_id, epoch, cluster),
             InstanceReport::RedirectExtended { epoch } => {
@@ -271,6 +276,9 @@ impl ServiceRecord {
         cluster: &mut Cluster,
     ) {
         self.end_conflicting_redirects(instance_id, cluster);
+        if self.is_holder(instance_id) {
+            self.end_retention(cluster);
+        }
         let Some(instance) = self.get_instance(instance_id) else { return };
         let host = &instance.host;
         let reason = truncate_reason(format!("the instance on host {host} stopped: {reason}"));
@@ -355,7 +363,7 @@ impl ServiceRecord {
 
     fn handle_active(&mut self, instance_id: InstanceId, epoch: Epoch, cluster: &mut Cluster) {
         let target = self.route.pending.map(|grant| (grant.target.instance_id, grant.target.epoch));
-        if target == Some((instance_id, epoch)) {
+        if target == Some((instance_id, epoch)) && !self.is_recall_pending() {
             self.complete_move(epoch, cluster);
             if cluster.is_version_1() {
                 return;

@@ -64,6 +64,11 @@ pub(crate) struct Recovery {
     /// The host of the current or last holder, whose record goes at its exit.
     #[serde(with = "As::<Since5>")]
     pub holder_host: Option<String>,
+    #[serde(with = "As::<crate::Since6>")]
+    pub retention: Option<super::Retention>,
+    /// The holder's epoch in the latest confirmed recall.
+    #[serde(with = "As::<crate::Since6>")]
+    pub recalled_epoch: Epoch,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -177,13 +182,16 @@ impl ServiceRecord {
             self.recovery.holder_loss =
                 Some("the holder in the restored backup is no longer active".to_owned());
         } else if let Some(reason) = self.recovery.holder_loss.take() {
-            self.take_over(reason, cluster);
+            self.recall_or_take_over(reason, cluster);
         }
     }
 
     /// Ends the takeover from the holder of `epoch`, unless that holder has stopped.
     pub fn retract_holder_loss(&mut self, epoch: Epoch) {
-        if self.has_holder_epoch(epoch) && self.get_holder().is_some_and(|it| it.may_be_active) {
+        if self.has_holder_epoch(epoch)
+            && self.get_holder().is_some_and(|it| it.may_be_active)
+            && !self.is_retaining_source_queried()
+        {
             (self.recovery.holder_loss, self.recovery.query) = (None, None);
         }
     }
@@ -259,7 +267,7 @@ impl ServiceRecord {
         self.end_replication();
         self.last_generation.0 += 1;
         self.route.generation = self.last_generation;
-        (self.route.holder, self.route.pending) = (None, None);
+        (self.route.holder, self.route.pending, self.recovery.retention) = (None, None, None);
         (self.recovery.holder_loss, self.recovery.query) = (None, None);
         (self.recovery.is_unverified, self.recovery.holder_fault) = (false, None);
         for instance in &mut self.instances {
@@ -350,7 +358,7 @@ impl ServiceRecord {
                     self.recovery.query.take_if(|open| open.instance_id != query.instance_id);
                     self.recovery.query.get_or_insert(query);
                 }
-                None => self.take_over(reason, cluster),
+                None => self.recall_or_take_over(reason, cluster),
             }
         }
         let may_be_active = self.recovery.has_unknown_instances

@@ -192,6 +192,15 @@ impl<T> Upstream<T> {
         self.tunnel.as_mut()
     }
 
+    /// Returns a value that changes whenever an instance's input has a lasting effect on the tunnel.
+    /// While it is unchanged, the tunnel could still resume at the previous holder.
+    pub fn get_input_progress(&self) -> impl PartialEq + use<T> {
+        self.tunnel.as_ref().map(|tunnel| {
+            let acknowledged_position = tunnel.get_unacknowledged_range().start;
+            (tunnel.id(), tunnel.received_position(), acknowledged_position, tunnel.wire_version())
+        })
+    }
+
     /// Reports that the TLS handshake of `link` has proved the peer to be `peer`.
     pub fn handle_link_established(&mut self, link: LinkId, peer: InstanceId, now: Instant) {
         let is_holder = self.is_holder_link(link);

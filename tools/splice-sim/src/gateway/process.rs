@@ -28,6 +28,7 @@ pub(super) struct Process {
     /// A replaced process may fall behind the newest one.
     pub control_cut_until_ms: u64,
     balancer: Balancer,
+    pub upgrade_id: Option<u64>,
 }
 
 impl Process {
@@ -52,6 +53,7 @@ impl Process {
         Self {
             name: name.to_owned(),
             index,
+            upgrade_id: None,
             http_budget: HttpBudget::new(&settings.budget),
             settings,
             watch: Watch::new(),
@@ -143,6 +145,8 @@ impl Process {
             supports_extended_urls: true,
             supports_replicas: true,
             finished_generations: self.services.list_finished_generations(),
+            accepted_epochs: self.services.list_accepted_epochs(),
+            upgrade_id: self.upgrade_id,
             relayed_refusals: self.services.fences.list_acknowledged_versions(),
             budget_limit_bytes: self.settings.budget.limit() as u64,
             ..GatewayHeartbeat::default()

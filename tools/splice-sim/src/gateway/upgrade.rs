@@ -106,6 +106,7 @@ impl Gateway {
         }
         environment.print_trace(&self.name, "upgrade");
         let mut process = Process::new(&self.name, newest.index + 1, self.boot_id, environment);
+        process.upgrade_id = Some(process.index.into());
         process.apply_delta(
             newest.services.build_snapshot(),
             newest.directory.get_map_version(),

@@ -158,6 +158,9 @@ define_layouts! {
             #[serde(with = "As::<Stored>")]
             adapter: AdapterProgram,
         },
+        StateRetained {
+            epoch: Epoch,
+        },
     }
 
     struct AgentHeartbeat {
@@ -214,6 +217,10 @@ define_layouts! {
         peer_address: Option<SocketAddr>,
         #[serde(with = "As::<crate::Since5<Option<Stored>>>")]
         addressing: Option<GatewayAddressing>,
+        #[serde(with = "As::<crate::Since6>")]
+        accepted_epochs: std::collections::BTreeMap<ServiceId, Epoch>,
+        #[serde(with = "As::<crate::Since6>")]
+        upgrade_id: Option<u64>,
     }
 
     struct GatewayAddressing {

@@ -60,8 +60,10 @@ impl SessionServer {
         access: ServiceAccess,
         now: Instant,
     ) {
-        let sessions = self.services.remove(&service_id).map(|it| it.sessions).unwrap_or_default();
-        self.services.insert(service_id, ServiceEntry { access, is_deleted: false, sessions });
+        let previous = self.services.remove(&service_id).map(|it| (it.sessions, it.attached_epoch));
+        let (sessions, attached_epoch) = previous.unwrap_or_default();
+        let entry = ServiceEntry { access, is_deleted: false, sessions, attached_epoch };
+        self.services.insert(service_id, entry);
         self.apply_fences(network, service_id, now);
     }
 

@@ -59,6 +59,8 @@ struct ServiceEntry {
     access: ServiceAccess,
     is_deleted: bool,
     sessions: BTreeSet<SessionId>,
+    /// The highest epoch of an instance that has attached a session in this process.
+    attached_epoch: Epoch,
 }
 
 /// Why a leg ended. Its encoding is part of an image and of a gateway's upgrade.
@@ -176,6 +178,15 @@ impl SessionServer {
     /// Returns the number of legs that were started since the last call, and those that have ended.
     pub fn take_records(&mut self) -> (u64, Vec<LegRecord>) {
         (std::mem::take(&mut self.opened_count), std::mem::take(&mut self.records))
+    }
+
+    /// Raises each of `epochs` to the highest epoch that has attached a session of its service.
+    pub fn raise_accepted_epochs(&self, epochs: &mut BTreeMap<ServiceId, Epoch>) {
+        for (service_id, epoch) in epochs {
+            if let Some(entry) = self.services.get(service_id) {
+                *epoch = entry.attached_epoch.max(*epoch);
+            }
+        }
     }
 
     /// Returns the number of legs of each service that has any.

@@ -150,6 +150,7 @@ impl SessionServer {
         let entry =
             self.services.get_mut(&service_id).expect("`check_hello` has found the service");
         entry.sessions.insert(id);
+        entry.attached_epoch = entry.attached_epoch.max(owner.epoch);
         let create_session = || {
             Session::new(id, service_id, owner, entry.access.failover_count, &self.settings, now)
         };

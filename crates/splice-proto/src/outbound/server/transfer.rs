@@ -91,8 +91,12 @@ impl SessionServer {
 
     pub(super) fn insert_session(&mut self, session: Session, access: ServiceAccess) {
         let id = session.endpoint.id;
-        let create_entry =
-            || ServiceEntry { access, is_deleted: true, sessions: Default::default() };
+        let create_entry = || ServiceEntry {
+            access,
+            is_deleted: true,
+            sessions: Default::default(),
+            attached_epoch: Default::default(),
+        };
         self.services.entry(session.service_id).or_insert_with(create_entry).sessions.insert(id);
         self.sessions.insert(id, session);
         self.start_deferred_legs(id);
