@@ -40,10 +40,8 @@ fn load_and_run(
     if arguments.check {
         return create_sandbox(&arguments.config, &config).map(drop);
     }
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(BLOCKING_THREAD_COUNT)
-        .enable_all()
-        .build()?;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = splice_node::build_runtime(builder.max_blocking_threads(BLOCKING_THREAD_COUNT))?;
     if stop_instances {
         let timeout = Duration::from_secs(timeout_s.into());
         return runtime.block_on(shutdown::stop_instances(&config, &credentials, timeout));

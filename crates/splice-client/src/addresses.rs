@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{sync::oneshot, task::spawn_blocking, time::timeout};
 
 use crate::ControlClient;
 
@@ -89,8 +89,10 @@ impl ControlAddresses {
         {
             return Ok(addresses);
         }
-        let names = self.clone();
-        spawn_blocking(move || names.resolve()).await?
+        // At a limit of tasks, `spawn_blocking` would panic in an instance.
+        let (names, (sender, result)) = (self.clone(), oneshot::channel());
+        std::thread::Builder::new().spawn(move || sender.send(names.resolve()))?;
+        result.await.map_err(io::Error::other)?
     }
 }
 

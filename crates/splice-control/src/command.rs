@@ -41,10 +41,8 @@ pub fn run_control(arguments: ControlArguments) -> anyhow::Result<()> {
         return recover_node(&config, Recovery::ForceNewCluster { backup_file: arguments.backup });
     }
     raise_descriptor_limit();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.get_worker_count())
-        .enable_all()
-        .build()?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = splice_node::build_runtime(builder.worker_threads(config.get_worker_count()))?;
     let result = runtime.block_on(async {
         let mut signal = ShutdownSignal::install()?;
         let reload_signal = ReloadSignal::install(&arguments.node.config, &config)?;

@@ -47,7 +47,7 @@ impl BackgroundRuntime {
     fn start(name: &str, worker_count: usize) -> std::io::Result<(Self, Handle)> {
         let mut builder = Builder::new_multi_thread();
         let runtime =
-            builder.worker_threads(worker_count).thread_name(name).enable_all().build()?;
+            splice_node::build_runtime(builder.worker_threads(worker_count).thread_name(name))?;
         let handle = runtime.handle().clone();
         Ok((Self(Some(runtime)), handle))
     }

@@ -44,7 +44,7 @@ fn load_and_run(arguments: &GatewayArguments, is_upgrade: bool, log_queue: LogQu
         println!("{} is valid", arguments.config.display());
         return Ok(());
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = splice_node::build_runtime(&mut tokio::runtime::Builder::new_current_thread())?;
     let reload_signal =
         runtime.block_on(async { ReloadSignal::install(&arguments.config, &config) })?;
     runtime.block_on(control::run_control_thread(

@@ -69,3 +69,12 @@ pub fn retry_while_in_use<T>(mut acquire: impl FnMut() -> io::Result<T>) -> io::
     }
     acquire()
 }
+
+/// Builds a daemon's runtime with a thread for blocking work that never ends. Without such a
+/// thread, `spawn_blocking` panics at a limit of tasks; with it, the work waits for its turn.
+pub fn build_runtime(builder: &mut tokio::runtime::Builder) -> io::Result<tokio::runtime::Runtime> {
+    let runtime =
+        builder.thread_keep_alive(Duration::from_secs(u32::MAX.into())).enable_all().build()?;
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
+}

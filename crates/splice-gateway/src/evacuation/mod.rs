@@ -59,7 +59,7 @@ pub(crate) fn spawn_thread(
     data_path: Arc<DataPath>,
 ) -> Result<oneshot::Sender<()>> {
     let shared = SharedRouter::create(&data_path, &options)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = splice_node::build_runtime(&mut tokio::runtime::Builder::new_current_thread())?;
     listener.set_nonblocking(true)?;
     let context = runtime.enter();
     let listener = tokio::net::TcpListener::from_std(listener)?;

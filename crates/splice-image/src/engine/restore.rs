@@ -16,6 +16,7 @@ use super::host::{CPU_FEATURES, HostIdentity};
 use super::identities::{TableBuilder, install_translation};
 use super::memory::pages::write_pages;
 use super::memory::vdso::VdsoRedirection;
+use super::parallel::run_both;
 use super::process_state::ProcessState;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
@@ -69,13 +70,11 @@ pub(crate) fn run_target(
     let Some((program, directory, temporary)) = remainder else { return };
     let (supervisor, monitor) = (program.supervisor.clone(), program.monitor.clone());
     drop(program);
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            temporary.commit();
-            directory.map(DirectoryTarget::commit)
-        });
-        supervisor.serve_tracees(&monitor);
-    });
+    let commit_files = || {
+        temporary.commit();
+        directory.map(DirectoryTarget::commit)
+    };
+    run_both(commit_files, || supervisor.serve_tracees(&monitor));
 }
 
 struct RecordInput<'a> {

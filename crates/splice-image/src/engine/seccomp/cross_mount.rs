@@ -14,7 +14,7 @@ use syscalls::Sysno::{self, link, linkat, rename, renameat, renameat2};
 
 use super::writes::{CWD, CallDecoder};
 use crate::engine::files::WriteLog;
-use crate::engine::parallel::run_both;
+use crate::engine::parallel::run_on_new_thread;
 use crate::engine::process::Fields;
 
 pub fn is_linking_call(call: Sysno) -> bool {
@@ -98,5 +98,5 @@ fn run_as_thread<T: Send>(host_tid: u32, function: impl FnOnce() -> T + Send) ->
         }
         Some(function())
     };
-    run_both(run_function, || ()).0
+    run_on_new_thread(run_function)?
 }
