@@ -160,9 +160,7 @@ impl TrackedTree {
             |&(&pid, TrackedProcess { tracee, memory, unsent_changes, .. })| {
                 let mut memory = memory.lock();
                 let changes = match refusals {
-                    Some(refusals) => {
-                        Some(memory.scan_stopped(&tracee.process, files, refusals)?)
-                    }
+                    Some(refusals) => Some(memory.scan_stopped(tracee, files, refusals)?),
                     None if let Some(changes) = unsent_changes.lock().take() => Some(changes),
                     None => memory.scan_running(tracee, files, self.get_max_cursor_count())?,
                 };

@@ -19,17 +19,26 @@ struct BusyServer {
 
 impl BusyServer {
     fn start(arguments: &[&str]) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("busy_server").display().to_string();
-        let mut compiler = Command::new("cc")
-            .args(["-O1", "-pthread", "-xc", "-", "-o", &path])
-            .stdin(Stdio::piped())
-            .spawn()
-            .unwrap();
-        compiler.stdin.take().unwrap().write_all(include_bytes!("busy_server.c")).unwrap();
-        assert!(compiler.wait().unwrap().success());
-        Self { host: Host::start(&[&[path.as_str()], arguments].concat()), _directory: directory }
+        let (_directory, path) = compile_program(include_bytes!("busy_server.c"));
+        let mut host = Host::start(&[&[path.as_str()], arguments].concat());
+        // The kernel writes the current CPU to its rseq areas.
+        host.has_oracle = false;
+        Self { host, _directory }
     }
+}
+
+/// Returns the executable's directory and path.
+pub fn compile_program(source: &[u8]) -> (tempfile::TempDir, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("server").display().to_string();
+    let mut compiler = Command::new("cc")
+        .args(["-O1", "-pthread", "-xc", "-", "-o", &path])
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    compiler.stdin.take().unwrap().write_all(source).unwrap();
+    assert!(compiler.wait().unwrap().success());
+    (directory, path)
 }
 
 fn exchange_request(host: &mut Host, key: ConnectionKey, line: &str, request_count: &mut u64) {

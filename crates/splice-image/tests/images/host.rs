@@ -109,6 +109,9 @@ pub struct Host {
     pub pause: Duration,
     /// How the next move copies.
     pub mode: CopyMode,
+    pub min_round_count: u32,
+    /// Whether each move compares the frozen source with the staged target.
+    pub has_oracle: bool,
     program: Option<Program>,
     /// What a target has received, until its activation.
     new_sockets: BTreeMap<ConnectionKey, OwnedFd>,
@@ -133,6 +136,8 @@ impl Host {
             detached: Vec::new(),
             pause: Duration::ZERO,
             mode: CopyMode::default(),
+            min_round_count: 0,
+            has_oracle: true,
             program: None,
             new_sockets: BTreeMap::new(),
             new_queues: Vec::new(),
@@ -231,10 +236,13 @@ impl Host {
         let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
         let waker: Waker = Arc::new(move || _ = wakeup_sender.try_send(()));
         let mut next = Self::create();
+        next.has_oracle = self.has_oracle;
         let target = ImageTarget::start(next.build_options(), waker.clone()).unwrap();
         let mut source = Some(ImageSource::start(self.get_program(), waker).unwrap());
         let (mut ended_round, mut target_error, mut freeze_time) = (None, None, Instant::now());
-        let (mut is_frozen, mut record_count) = (false, 0);
+        let (mut is_frozen, mut record_count, mut round_count) = (false, 0, 0);
+        let mut should_compare =
+            self.has_oracle && matches!(fault, Fault::None | Fault::ThawAfterStaging);
         let mut convergence = Convergence::new(Duration::MAX);
         self.detached.clear();
         loop {
@@ -275,6 +283,10 @@ impl Host {
                 }
             }
             let is_staged = is_frozen && next.program.is_some();
+            if is_staged && std::mem::take(&mut should_compare) {
+                let differences = crate::oracle::list_differences(self.root_pid, next.root_pid);
+                assert!(differences.is_empty(), "the target differs:\n{}", differences.join("\n"));
+            }
             match (&source, ended_round.take_if(|_| is_target_idle)) {
                 (Some(source), _) if is_staged && fault == Fault::ThawAfterStaging => source.thaw(),
                 (Some(_), _) if is_staged => {
@@ -285,8 +297,11 @@ impl Host {
                     after_round(self);
                     let decision = convergence.handle_round(summary, freeze_time.elapsed());
                     freeze_time = Instant::now();
+                    round_count += 1;
+                    let is_last =
+                        decision == RoundDecision::Freeze && round_count > self.min_round_count;
                     match fault {
-                        _ if decision != RoundDecision::Freeze => source.start_round(self.mode),
+                        _ if !is_last => source.start_round(self.mode),
                         Fault::ThawBeforeFreeze => source.thaw(),
                         Fault::KillSkeleton(index) | Fault::KillProgram(index)
                             if record_count <= index =>

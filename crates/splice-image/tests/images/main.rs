@@ -5,6 +5,7 @@ mod busy;
 mod connections;
 mod host;
 mod observer;
+mod oracle;
 mod python;
 mod state;
 
@@ -59,6 +60,7 @@ fn main() {
         connections::corked_output_moves,
         connections::full_queues_and_half_closes_move,
         connections::restored_connection_carries_bulk_data,
+        state::joined_mapping_keeps_its_later_writes,
         state::all_causes_are_reported_at_once,
         state::comparison_detects_a_wrong_image,
         state::connections_have_the_interests_and_options_of_the_pause,

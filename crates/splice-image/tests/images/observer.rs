@@ -38,7 +38,7 @@ pub fn observe_program(host: &Host) -> BTreeSet<String> {
     })
 }
 
-fn list_ids(directory: &str) -> Vec<i32> {
+pub fn list_ids(directory: &str) -> Vec<i32> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
 }
@@ -115,8 +115,9 @@ fn remove_inode(field: &str) -> String {
     words.collect::<Vec<_>>().join(" ")
 }
 
-/// Joins adjacent mappings with equal attributes, because the kernel may or may not.
-fn describe_mappings(directory: &str) -> Vec<String> {
+/// Returns the start, the end and the attributes of each mapping. It joins adjacent ones with equal
+/// attributes, because the kernel may or may not.
+pub fn list_mappings(directory: &str, should_hide_tracking: bool) -> Vec<(u64, u64, String)> {
     let smaps = read_text(&format!("{directory}/smaps"));
     let (mut mappings, mut header) = (Vec::<(u64, u64, String)>::new(), Vec::new());
     for line in smaps.lines() {
@@ -138,6 +139,8 @@ fn describe_mappings(directory: &str) -> Vec<String> {
             };
             // Whether a mapping that is no longer writable stays charged depends on its history.
             let flags = words[1..].iter().filter(|flag| **flag != "ac" || header[1].contains('w'));
+            // A frozen source has the flag of its write tracking.
+            let flags = flags.filter(|flag| **flag != "uw" || !should_hide_tracking);
             let attributes = format!("{} {name} {base:x} {:?}", header[1], Vec::from_iter(flags));
             match mappings.last_mut() {
                 Some(last) if last.1 == start && last.2 == attributes => last.1 = end,
@@ -145,6 +148,11 @@ fn describe_mappings(directory: &str) -> Vec<String> {
             }
         }
     }
+    mappings
+}
+
+fn describe_mappings(directory: &str) -> Vec<String> {
+    let mappings = list_mappings(directory, false);
     let Ok(memory) = fs::File::open(format!("{directory}/mem")) else { return Vec::new() };
     let mut lines = Vec::new();
     for (start, end, attributes) in

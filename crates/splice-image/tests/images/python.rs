@@ -15,6 +15,8 @@ pub const SOURCE: &str = concat!(
     "serve(globals())"
 );
 pub const PORT: u16 = 7000;
+/// The kernel writes the current CPU to an rseq area, which would change the memory.
+pub const WITHOUT_RSEQ: &str = "GLIBC_TUNABLES=glibc.pthread.rseq=0";
 
 pub struct Python {
     pub host: Host,
@@ -23,9 +25,7 @@ pub struct Python {
 
 impl Python {
     pub fn start() -> Self {
-        // The kernel writes the current CPU to an rseq area, which would change the memory.
-        let mut host =
-            Host::start(&["env", "GLIBC_TUNABLES=glibc.pthread.rseq=0", "python3", "-Ic", SOURCE]);
+        let mut host = Host::start(&["env", WITHOUT_RSEQ, "python3", "-Ic", SOURCE]);
         Self { control: host.connect(PORT), host }
     }
 

@@ -227,3 +227,30 @@ pub fn sleep_continues_with_its_remaining_time() {
     python.host.move_program();
     assert_eq!(python.evaluate("join()[0], start + 6 <= join()[1] < moved + 6"), "(0, True)");
 }
+
+/// `mremap` ends the tracking of the joined mapping, and leaves its pages marked as protected.
+pub fn joined_mapping_keeps_its_later_writes() {
+    let mut python = Python::start();
+    python.evaluate("setattr(libc.mmap, 'restype', ctypes.c_long)");
+    python.evaluate("(start := libc.mmap(ctypes.c_long(1 << 36), 1 << 16, 3, 0x32, -1, 0))");
+    let join_mappings = "libc.mremap(ctypes.c_long(libc.mmap(0, 4096, 3, 0x22, -1, 0)), 4096, \
+        4096, 3, ctypes.c_long(start + (1 << 16)))";
+    let (control, mut step) = (python.control, 0);
+    let mut write_pages = |host: &mut _| {
+        step += 1;
+        if step == 3 {
+            crate::python::evaluate(host, control, join_mappings);
+        }
+        crate::python::evaluate(host, control, &format!("ctypes.memset(start, {step}, 1 << 16)"));
+    };
+    python.host.min_round_count = 20;
+    python
+        .host
+        .try_move(Fault::None, &mut |host| {
+            write_pages(host);
+            // The next round stops the program, and registers the mapping again.
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        })
+        .unwrap();
+    assert_eq!(python.evaluate("set(ctypes.string_at(start, 1 << 16))"), format!("{{{step}}}"));
+}

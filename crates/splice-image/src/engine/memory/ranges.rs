@@ -40,6 +40,10 @@ pub fn subtract_ranges(left: &[Range], right: &[Range]) -> Vec<Range> {
     difference
 }
 
+pub fn intersect_ranges(left: &[Range], right: &[Range]) -> Vec<Range> {
+    subtract_ranges(left, &subtract_ranges(left, right))
+}
+
 pub fn has_overlap(ranges: &[Range], (start, end): Range) -> bool {
     ranges.get(ranges.partition_point(|range| range.1 <= start)).is_some_and(|range| range.0 < end)
 }
@@ -68,6 +72,7 @@ mod tests {
             let (left, right) = (convert_to_ranges(left_bits), convert_to_ranges(right_bits));
             prop_assert_eq!(unite_ranges(&left, &right), convert_to_ranges(left_bits | right_bits));
             prop_assert_eq!(subtract_ranges(&left, &right), convert_to_ranges(left_bits & !right_bits));
+            prop_assert_eq!(intersect_ranges(&left, &right), convert_to_ranges(left_bits & right_bits));
             prop_assert_eq!(has_overlap(&left, (start, start + 2)), left_bits >> start & 3 != 0);
             prop_assert_eq!(count_bytes(&left), u64::from(left_bits.count_ones()));
         }

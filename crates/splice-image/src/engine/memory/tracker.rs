@@ -10,7 +10,8 @@ use syscalls::Sysno;
 
 use super::layout::{Backing, LayoutUpdate, Mapping, compare_layouts};
 use super::mappings::{MappingFlags, MappingKind, MapsEntry, parse_mappings};
-use super::ranges::{Range, append_range, subtract_ranges, unite_ranges};
+use super::pages::list_pages;
+use super::ranges::{Range, append_range, intersect_ranges, subtract_ranges, unite_ranges};
 use super::smaps::SmapsCursors;
 use crate::engine::batch::{Batch, Tracee, words};
 use crate::engine::files::FileCatalog;
@@ -33,6 +34,9 @@ pub struct MemoryTracker {
     copied: Vec<Range>,
     /// Mappings whose tracking has begun since the last round.
     registered: Vec<Range>,
+    /// Registered ranges that may have protection bits of an earlier registration. A page with such
+    /// a bit can be writable, and its writes are then never reported.
+    uncleared: Vec<Range>,
     /// The last round's `maps` and `smaps`. The pause finds the flags that have changed alone.
     last_texts: [Vec<u8>; 2],
     cursors: SmapsCursors,
@@ -44,6 +48,8 @@ pub struct MemoryTracker {
 struct ScannedPages {
     present: Vec<Range>,
     written: Vec<Range>,
+    /// The pages of file mappings that are swapped out, or have the marker of a discarded page.
+    ambiguous: Vec<Range>,
 }
 
 impl MemoryTracker {
@@ -56,6 +62,7 @@ impl MemoryTracker {
             mappings: Vec::new(),
             copied: Vec::new(),
             registered: Vec::new(),
+            uncleared: Vec::new(),
             last_texts: Default::default(),
             cursors: SmapsCursors::default(),
             unreadable: Vec::new(),
@@ -77,7 +84,19 @@ impl MemoryTracker {
             }
         }
         self.registered = unite_ranges(&self.registered, &registered);
+        self.uncleared = unite_ranges(&self.uncleared, &registered);
         Ok(())
+    }
+
+    /// Brings the new registrations among `entries` into a known state. That visits each page, so
+    /// it is no part of a stop. It fails for a mapping that the process has replaced meanwhile.
+    fn clear_protections(&mut self, entries: &[MapsEntry]) {
+        let Some(userfaultfd) = &self.userfaultfd else { return };
+        let tracked = list_ranges(entries, |entry| entry.is_tracked);
+        let mut cleared = intersect_ranges(&tracked, &self.uncleared);
+        self.registered = unite_ranges(&self.registered, &cleared);
+        cleared.retain(|range| memory::clear_protection(userfaultfd, *range).is_ok());
+        self.uncleared = subtract_ranges(&self.uncleared, &cleared);
     }
 
     /// Returns the layout's changes and the pages to copy since the previous call. The process may
@@ -100,6 +119,7 @@ impl MemoryTracker {
         let mut entries = parse_mappings(&text)?;
         self.cursors.update_positions(&tracee.process, &entries, max_cursor_count);
         let mappings = convert_entries(&tracee.process, &mut entries, files, None)?;
+        self.clear_protections(&entries);
         let pages = match scan_pages(&self.pagemap, &mut self.regions, &entries, true) {
             Err(_) if !tracee.has_control_area() => return Ok(None),
             result => result?,
@@ -112,10 +132,11 @@ impl MemoryTracker {
     /// Like [`Self::scan_running`], but exact, for a stopped process.
     pub fn scan_stopped(
         &mut self,
-        process: &Process,
+        tracee: &Tracee,
         files: &FileCatalog,
         refusals: &RefusalList,
     ) -> Result<(LayoutUpdate, Vec<Range>)> {
+        let process = &*tracee.process;
         let (maps, cursors) = (process.read_file("maps")?, std::mem::take(&mut self.cursors));
         let Self { userfaultfd, pagemap, regions, .. } = self;
         let is_tracked = |address| memory::is_page_tracked(pagemap, address).unwrap_or(false);
@@ -127,10 +148,25 @@ impl MemoryTracker {
         let mut entries = parse_mappings(&text)?;
         let mappings = convert_entries(process, &mut entries, files, Some(refusals))?;
         let private = list_ranges(&entries, MapsEntry::has_private_pages);
-        let omitted = subtract_ranges(&[(0, u64::MAX)], &private);
+        let discarded = self.find_discarded_pages(tracee, &pages.ambiguous)?;
+        let omitted = unite_ranges(&subtract_ranges(&[(0, u64::MAX)], &private), &discarded);
         pages.present = subtract_ranges(&pages.present, &omitted);
         pages.written = subtract_ranges(&pages.written, &omitted);
         Ok(self.record_changes(&entries, mappings, pages))
+    }
+
+    /// Returns the pages of `ambiguous` that follow their file again. The process must be stopped.
+    fn find_discarded_pages(&mut self, tracee: &Tracee, ambiguous: &[Range]) -> Result<Vec<Range>> {
+        let mut pages = ScannedPages::default();
+        for &range in ambiguous {
+            let userfaultfd = self.userfaultfd.as_ref();
+            if userfaultfd.is_none_or(|it| memory::clear_protection(it, range).is_err()) {
+                // In a mapping that is not tracked, a fault removes the marker.
+                list_pages(&[range]).for_each(|address| drop(tracee.read_value::<u8>(address)));
+            }
+            pages.scan_range(&self.pagemap, &mut self.regions, range, true, false)?;
+        }
+        Ok(subtract_ranges(ambiguous, &pages.present))
     }
 
     fn record_changes(
@@ -139,11 +175,11 @@ impl MemoryTracker {
         mappings: Vec<Mapping>,
         pages: ScannedPages,
     ) -> (LayoutUpdate, Vec<Range>) {
-        // A mapping that was not tracked throughout is new, or `mremap` has moved it. Before Linux
-        // 6.13, the pages of a moved one stay marked clean.
+        // A mapping that was not tracked throughout is new, or `mremap` has moved or joined it.
         let untracked =
             list_ranges(entries, |entry| entry.has_private_pages() && !entry.is_tracked);
         let replaced = unite_ranges(&untracked, &std::mem::take(&mut self.registered));
+        let replaced = unite_ranges(&replaced, &self.uncleared);
         let mut update = compare_layouts(&self.mappings, &mappings, &self.copied, &replaced);
         let retained = subtract_ranges(&self.copied, &update.unmapped);
         update.discarded = subtract_ranges(&retained, &pages.present);
@@ -170,21 +206,39 @@ fn scan_pages(
         }
     }
     let mut pages = ScannedPages::default();
-    for ((mut start, end), is_file) in runs {
+    for (range, is_file) in runs {
+        pages.scan_range(pagemap, regions, range, is_file, should_protect)?;
+    }
+    Ok(pages)
+}
+
+impl ScannedPages {
+    /// The range must follow those of the earlier calls.
+    fn scan_range(
+        &mut self,
+        pagemap: &File,
+        regions: &mut [PageRegion],
+        (mut start, end): Range,
+        is_file: bool,
+        should_protect: bool,
+    ) -> Result<()> {
         while start < end {
             let count;
             (count, start) =
                 memory::scan_private_pages(pagemap, (start, end), is_file, should_protect, regions)
                     .context("PAGEMAP_SCAN")?;
             for region in &regions[..count] {
-                append_range(&mut pages.present, (region.start, region.end));
+                append_range(&mut self.present, (region.start, region.end));
                 if region.is_written() {
-                    append_range(&mut pages.written, (region.start, region.end));
+                    append_range(&mut self.written, (region.start, region.end));
+                }
+                if is_file && region.is_swapped() {
+                    append_range(&mut self.ambiguous, (region.start, region.end));
                 }
             }
         }
+        Ok(())
     }
-    Ok(pages)
 }
 
 /// A userfaultfd belongs to the address space of the process that creates it.

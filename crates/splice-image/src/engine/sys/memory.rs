@@ -12,6 +12,7 @@ const UFFD_FEATURE_WP_ASYNC: u64 = 1 << 15;
 const UFFDIO_API: u64 = 0xc018_aa3f;
 const UFFDIO_REGISTER: u64 = 0xc020_aa00;
 const UFFDIO_UNREGISTER: u64 = 0x8010_aa01;
+const UFFDIO_WRITEPROTECT: u64 = 0xc018_aa06;
 const UFFDIO_REGISTER_MODE_WP: u64 = 2;
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
 const PM_SCAN_WP_MATCHING: u64 = 1;
@@ -53,6 +54,13 @@ pub fn unregister_range(userfaultfd: &OwnedFd, start: u64, end: u64) -> io::Resu
     check_result(unsafe { libc::ioctl(fd, UFFDIO_UNREGISTER as _, &raw const request) }).map(drop)
 }
 
+/// Marks the pages of a registered range as written, and removes the markers of discarded ones.
+pub fn clear_protection(userfaultfd: &OwnedFd, (start, end): (u64, u64)) -> io::Result<()> {
+    let (fd, mut request) = (userfaultfd.as_raw_fd(), [start, end - start, 0]);
+    // SAFETY: `request` is a `struct uffdio_writeprotect`.
+    check_result(unsafe { libc::ioctl(fd, UFFDIO_WRITEPROTECT as _, &raw mut request) }).map(drop)
+}
+
 /// The kernel's `struct page_region`.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
@@ -67,6 +75,10 @@ impl PageRegion {
     /// so swapped pages count as written.
     pub fn is_written(&self) -> bool {
         self.categories != 0
+    }
+
+    pub fn is_swapped(&self) -> bool {
+        self.categories & PAGE_IS_SWAPPED != 0
     }
 }
 
