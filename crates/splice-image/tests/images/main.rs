@@ -4,6 +4,7 @@ mod blocking_calls;
 mod busy;
 mod connections;
 mod host;
+mod memory;
 mod observer;
 mod oracle;
 mod python;
@@ -71,6 +72,7 @@ fn main() {
         state::sleeps_end_neither_early_nor_never,
     ];
     trials.push(build_trial("busy::measure_pause", busy::measure_pause).with_ignored_flag(true));
+    trials.extend(memory::list_trials());
     for name in list_functions("case_") {
         trials.push(build_trial(name, || state::check_case(name)));
         trials.push(build_trial(format!("{name}_during_move"), || {

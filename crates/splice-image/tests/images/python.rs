@@ -10,6 +10,7 @@ pub const SOURCE: &str = concat!(
     include_str!("server.py"),
     include_str!("cases.py"),
     include_str!("ipc_cases.py"),
+    include_str!("memory_cases.py"),
     include_str!("refusals.py"),
     include_str!("blocking_calls.py"),
     "serve(globals())"

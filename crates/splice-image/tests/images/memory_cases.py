@@ -1,0 +1,1 @@
+"""Cases of shared memory, deleted files and timers."""
