@@ -1,12 +1,13 @@
 """The copy of a moving server's files is exact, and durable before the source releases."""
 
+import os
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, run_dev_cluster
+from cluster import Cluster, run_dev_cluster, wait_until
 from forwarded_server import EvaluatingClient, build_evaluating_command, create_tcp_service
 
 CLUSTER_OPTIONS = "--control-nodes=1", "--gateways=1", "--hosts=2"
@@ -51,6 +52,12 @@ stop_event = threading.Event()
 writer = threading.Thread(target=run_writer)
 writer.start()
 """
+# Arguments: a directory for the disk's image, the mount point, and the agent's command. The file
+# system accepts more than its image has room for, so its writeback fails.
+MOUNT_FAILING_DISK = """
+mount -t tmpfs -o size=8m tmpfs "$1" && mkfs.ext4 -q -J size=1 -b 1024 -N 256 "$1/image" 128M &&
+mount -o loop "$1/image" "$2" && shift 2 && exec "$@"
+"""
 
 
 @pytest.fixture(name="cluster")
@@ -79,3 +86,23 @@ def test_writes_through_brief_mappings_on_tmpfs_survive(cluster: Cluster) -> Non
 def test_writes_through_mappings_that_end_in_a_move_survive(tmp_path: Path) -> None:
     with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS) as cluster:
         check_writes_survive_moves(cluster, FINISH_MAPPED_SEGMENTS)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a loop device needs root")
+def test_failed_sync_on_the_target_aborts_the_move(cluster: Cluster, tmp_path: Path) -> None:
+    address = create_tcp_service(cluster, "store", build_evaluating_command())
+    holder = cluster.get_holder("store")
+    (agent,) = (it for it in cluster.agents if it.name != holder["host"])
+    directory = Path(agent.data_directory, "services")
+    directory.mkdir(exist_ok=True)
+    agent.kill()
+    paths = str(tmp_path), str(directory)
+    agent.command[:0] = ["unshare", "--mount", "sh", "-c", MOUNT_FAILING_DISK, "sh", *paths]
+    cluster.restart_node(agent)
+    wait_until(agent.is_ready, f"the readiness of {agent.name}")
+    with EvaluatingClient(address) as client:
+        assert client.evaluate("open('records', 'wb').write(b'x' * (16 << 20))") == 16 << 20
+        result = cluster.run_command("move", "store", check=False)
+        assert "sync the working directory" in result.stdout + result.stderr
+        assert cluster.get_holder("store")["pid"] == holder["pid"]
+        assert client.evaluate("os.path.getsize('records')") == 16 << 20

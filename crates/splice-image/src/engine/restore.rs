@@ -16,7 +16,6 @@ use super::host::{CPU_FEATURES, HostIdentity};
 use super::identities::{TableBuilder, install_translation};
 use super::memory::pages::write_pages;
 use super::memory::vdso::VdsoRedirection;
-use super::parallel::run_both;
 use super::process_state::ProcessState;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
@@ -59,7 +58,7 @@ pub(crate) fn run_target(
         let mut restorer = restorer.take().expect("it has staged");
         restorer.descriptors.socket_files.commit();
         let monitor = restorer.program.monitor.clone();
-        remainder = Some((restorer.program, restorer.directory, restorer.files.temporary));
+        remainder = Some((restorer.program, restorer.files.temporary));
         restorer.skeleton.resume_all(&monitor)
     });
     events.send(result.map_or_else(
@@ -67,14 +66,11 @@ pub(crate) fn run_target(
         |()| TargetEvent::Activated,
     ));
     // After the release, these files are the service's even if the program could not resume.
-    let Some((program, directory, temporary)) = remainder else { return };
+    let Some((program, temporary)) = remainder else { return };
     let (supervisor, monitor) = (program.supervisor.clone(), program.monitor.clone());
     drop(program);
-    let commit_files = || {
-        temporary.commit();
-        directory.map(DirectoryTarget::commit)
-    };
-    run_both(commit_files, || supervisor.serve_tracees(&monitor));
+    temporary.commit();
+    supervisor.serve_tracees(&monitor);
 }
 
 struct RecordInput<'a> {
@@ -180,6 +176,11 @@ impl Restorer {
     fn apply_records(&mut self, input: &mut RecordInput) -> Result<()> {
         loop {
             let (record, payload) = input.receive_record()?;
+            // A round of files ends before any other record, so the pause syncs only its own.
+            if !matches!(record, Record::Directory(_) | Record::Temporary(_)) {
+                self.directory.iter_mut().try_for_each(DirectoryTarget::sync_changes)?;
+                self.files.temporary.sync_changes()?;
+            }
             match record {
                 Record::Version(_) | Record::Header { .. } => {
                     bail!("the image has a second header")
@@ -281,6 +282,8 @@ impl Restorer {
         self.program.monitor.observations.lock().features = state.features;
         tracing::debug!(duration = ?start.elapsed(), "restored processes");
         self.skeleton.ensure_alive()?;
+        // The source may release from now on. Only the agent can tell whether the copy is unused.
+        self.directory.take().into_iter().for_each(DirectoryTarget::commit);
         events.send(TargetEvent::Staged { program: Program(self.program.clone()), queues });
         Ok(())
     }

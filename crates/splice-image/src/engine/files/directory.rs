@@ -86,10 +86,7 @@ impl DirectoryTarget {
     }
 
     /// Keeps the files.
-    pub fn commit(mut self) {
-        if let Err(error) = self.sync_changes() {
-            tracing::warn!("{error:#}");
-        }
+    pub fn commit(self) {
         self.mirror.commit();
     }
 }

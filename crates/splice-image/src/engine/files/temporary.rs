@@ -234,7 +234,6 @@ impl TemporaryTarget {
         paths: Vec<(OsString, FileIdentity)>,
         identities: &mut TableBuilder,
     ) -> Result<Vec<PathBuf>> {
-        self.sync_changes()?;
         let (root, mut foreign_paths) = (self.log.get_root(), HashSet::new());
         for directory in self.directories.iter_mut().flatten() {
             directory.mirror.take().into_iter().for_each(MirrorTarget::commit);
