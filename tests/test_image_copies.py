@@ -55,7 +55,7 @@ writer.start()
 # Arguments: a directory for the disk's image, the mount point, and the agent's command. The file
 # system accepts more than its image has room for, so its writeback fails.
 MOUNT_FAILING_DISK = """
-mount -t tmpfs -o size=8m tmpfs "$1" && mkfs.ext4 -q -J size=1 -b 1024 -N 256 "$1/image" 128M &&
+mount -t tmpfs -o size=8m tmpfs "$1" && mkfs.ext4 -q -O ^has_journal -N 256 "$1/image" 128M &&
 mount -o loop "$1/image" "$2" && shift 2 && exec "$@"
 """
 
@@ -102,7 +102,10 @@ def test_failed_sync_on_the_target_aborts_the_move(cluster: Cluster, tmp_path: P
     wait_until(agent.is_ready, f"the readiness of {agent.name}")
     with EvaluatingClient(address) as client:
         assert client.evaluate("open('records', 'wb').write(b'x' * (16 << 20))") == 16 << 20
-        result = cluster.run_command("move", "store", check=False)
-        assert "sync the working directory" in result.stdout + result.stderr
+        assert cluster.run_command("move", "store", check=False).returncode != 0
+        # A second attempt may have failed for another cause, because the file system is damaged.
+        files = [it for it in Path(agent.data_directory, "logs").rglob("*") if it.is_file()]
+        logs = [it.read_text() for it in [*files, Path(cluster.control_nodes[0].log_file)]]
+        assert any("sync the working directory" in it for it in logs)
         assert cluster.get_holder("store")["pid"] == holder["pid"]
         assert client.evaluate("os.path.getsize('records')") == 16 << 20
