@@ -61,6 +61,7 @@ pub(crate) async fn run(
     client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
     crate::relay::spawn_relay(client.clone(), directory.clone())
         .context("cannot start the relay")?;
+    let reporter = Arc::new(client.spawn_reporter(path::AGENT_REPORTS));
     let host = Arc::new(Host {
         origin: read_origin(&config).context("cannot identify the machine and data_directory")?,
         addresses: AddressManager::open(config.interface.as_deref())?,
@@ -77,8 +78,8 @@ pub(crate) async fn run(
         program_store: crate::programs::ProgramStore::new(directory.clone()),
         final_saves: Default::default(),
         redirects: Default::default(),
-        reporter: client.spawn_reporter(path::AGENT_REPORTS),
-        working_directories: WorkingDirectories::new(directory.services_path()),
+        working_directories: WorkingDirectories::new(directory.clone(), reporter.clone()),
+        reporter,
         retired_instances: Default::default(),
         directory,
         config: watch::Sender::new(config),
@@ -259,6 +260,12 @@ impl Supervisors {
         let mut found = discovery::find_instances(&self.host.directory, &listed_ids)?;
         self.host.addresses.adopt_addresses(&view.instances).await?;
         self.host.logs.adopt_exited_logs(&view.instances)?;
+        // The first supervisor may clean up at once, and must know who else has its directory.
+        for assignment in &view.instances {
+            let has_started =
+                found.contains_key(&assignment.instance_id) || assignment.pid.is_some();
+            self.host.working_directories.add_instance(assignment, has_started);
+        }
         for assignment in &view.instances {
             if let Some(process) = found.remove(&assignment.instance_id) {
                 let origin = process.map_or(Origin::Exited, Origin::Adopted);
@@ -281,14 +288,18 @@ impl Supervisors {
 
     fn apply_snapshot(&mut self, view: AgentView) {
         let listed_ids = collect_ids(&view);
-        self.assignments.retain(|instance_id, _| listed_ids.contains(instance_id));
+        for (_, sender) in self.assignments.extract_if(|id, _| !listed_ids.contains(id)) {
+            self.host.working_directories.stop_instance(&sender.borrow());
+        }
         self.apply_delta(view);
     }
 
     fn apply_delta(&mut self, view: AgentView) {
-        for instance_id in &view.removed_instances {
-            self.assignments.remove(instance_id);
+        for sender in view.removed_instances.iter().filter_map(|id| self.assignments.remove(id)) {
+            self.host.working_directories.stop_instance(&sender.borrow());
         }
+        // A launch must see the other instances of its service as they are in this view.
+        view.instances.iter().for_each(|it| self.host.working_directories.update_instance(it));
         for assignment in view.instances {
             let origin = if assignment.pid.is_some() { Origin::Exited } else { Origin::New };
             self.assign_instance(assignment, origin);
@@ -301,6 +312,8 @@ impl Supervisors {
         match self.assignments.entry(assignment.instance_id) {
             Entry::Occupied(entry) => drop(entry.get().send_replace(assignment)),
             Entry::Vacant(entry) => {
+                let has_started = !matches!(origin, Origin::New);
+                self.host.working_directories.add_instance(&assignment, has_started);
                 let receiver = entry.insert(watch::Sender::new(assignment)).subscribe();
                 tokio::spawn(instance::supervise_instance(self.host.clone(), receiver, origin));
             }

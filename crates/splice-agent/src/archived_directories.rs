@@ -25,6 +25,8 @@ use tokio::task::spawn_blocking;
 const OLDER_PREFIX: &str = "older-";
 /// The directory of an instance that never held the service. Its files replace none of a holder's.
 const STANDBY_PREFIX: &str = "standby-";
+/// Without it, a service that never repeats a file name would leave an archive at each departure.
+const MAX_ARCHIVE_COUNT: usize = 16;
 /// Bounds the stack and the descriptors that one traversal uses.
 const MAX_DEPTH: usize = 512;
 
@@ -38,12 +40,37 @@ pub(crate) fn get_sibling_path(service_path: &Path, infix: &str) -> PathBuf {
         .with_added_extension(service_path.extension().unwrap_or_default())
 }
 
+pub(crate) fn get_previous_path(service_path: &Path) -> PathBuf {
+    get_sibling_path(service_path, "previous")
+}
+
 /// Renames the directory at `path` unless it is empty, and prunes earlier ones in the background.
-pub(crate) fn archive_directory(path: &Path, service_path: &Path, has_holder_files: bool) {
-    match rename_directory(path, service_path, has_holder_files) {
-        Ok(prunings) => drop(spawn_blocking(|| prunings.into_iter().for_each(Pruning::run))),
-        Err(error) => tracing::warn!(%error, ?path, "cannot archive an outdated working directory"),
+pub(crate) fn archive_directory(
+    path: &Path,
+    service_path: &Path,
+    has_holder_files: bool,
+) -> io::Result<()> {
+    let prunings = rename_directory(path, service_path, has_holder_files)?;
+    if !prunings.is_empty() {
+        let service_path = service_path.to_owned();
+        spawn_blocking(move || {
+            prunings.into_iter().for_each(Pruning::run);
+            if let Err(error) = remove_excess_archives(&service_path) {
+                tracing::warn!(%error, path = ?service_path, "cannot remove an archived directory");
+            }
+        });
     }
+    Ok(())
+}
+
+/// Removes the oldest archives of each kind beyond [`MAX_ARCHIVE_COUNT`].
+fn remove_excess_archives(service_path: &Path) -> io::Result<()> {
+    for prefix in [OLDER_PREFIX, STANDBY_PREFIX] {
+        let mut paths = list_archives(service_path, prefix)?;
+        paths.sort();
+        paths.iter().rev().skip(MAX_ARCHIVE_COUNT).try_for_each(|path| remove_tree(path))?;
+    }
+    Ok(())
 }
 
 /// Removes the tree at `path`, also if the instance has made some of its directories read-only.
@@ -82,7 +109,7 @@ fn rename_directory(
     }
     let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let get_new_path = |prefix| get_sibling_path(service_path, &format!("{prefix}{now_ns}"));
-    let previous_path = get_sibling_path(service_path, "previous");
+    let previous_path = get_previous_path(service_path);
     let create_pruning = |older_path, newer_path: &Path| {
         let newer_directory = open_location((CWD, newer_path))?;
         Ok(Pruning { older_path, newer_directory })
@@ -244,6 +271,18 @@ mod tests {
 
         archive_files(&path, &["db", "db-wal", "pid", "games/1", "games/3"], "last", true);
         assert_eq!(list_contents(root.path()), ["db=last db-wal=last games=2 pid=last"]);
+    }
+
+    #[test]
+    fn oldest_archives_are_removed() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("chat.7");
+        for index in 0..MAX_ARCHIVE_COUNT + 4 {
+            archive_files(&path, &[&format!("log-{index}")], "", true);
+            remove_excess_archives(&path).unwrap();
+        }
+        let expected = (3..MAX_ARCHIVE_COUNT + 4).map(|index| format!("log-{index}="));
+        assert_eq!(list_contents(root.path()), Vec::from_iter(expected));
     }
 
     #[test]

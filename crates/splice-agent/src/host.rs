@@ -36,7 +36,7 @@ pub(crate) struct Host {
     pub redirects: Redirects,
     pub logs: Logs,
     pub metrics: Metrics,
-    pub reporter: Reporter<AgentReport>,
+    pub reporter: Arc<Reporter<AgentReport>>,
     /// Sources of completed moves, and instances of finished services. One scan serves all.
     pub retired_instances: Mutex<Vec<ExitedInstance>>,
 }
@@ -74,6 +74,7 @@ impl Host {
         if !retired.is_empty() {
             kill_descendants(&retired);
         }
+        self.working_directories.check_instances();
         let result = self.directory.check_writable();
         let had_failed = self.metrics.data_directory_failed.set(result.is_err().into()) != 0;
         if let (Err(error), false) = (result, had_failed) {

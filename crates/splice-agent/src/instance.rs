@@ -29,7 +29,6 @@ use crate::{
     logs::{InstanceLog, OutputRelay},
     process::Process,
     programs::{Program, SelectedProgram},
-    working_directories::WorkingDirectory,
 };
 
 /// The state in which a supervisor finds its instance.
@@ -50,17 +49,8 @@ pub(crate) async fn supervise_instance(
     let instance_id = initial.instance_id;
     let span = tracing::info_span!("instance", service = initial.service_name, %instance_id);
     let log = host.logs.get_log(&initial);
-    let working_directory = Arc::new(host.working_directories.acquire_directory(&initial));
-    let departure = mark_departure(assignment.clone(), working_directory.clone());
-    let supervisor = Supervisor {
-        host,
-        working_directory,
-        instance_id,
-        assignment,
-        log,
-        addresses: BTreeMap::new(),
-    };
-    tokio::join!(supervisor.run(origin).instrument(span), departure);
+    let supervisor = Supervisor { host, instance_id, assignment, log, addresses: BTreeMap::new() };
+    supervisor.run(origin).instrument(span).await;
 }
 
 struct Supervisor {
@@ -68,7 +58,6 @@ struct Supervisor {
     instance_id: InstanceId,
     assignment: watch::Receiver<AgentInstance>,
     log: InstanceLog,
-    working_directory: Arc<WorkingDirectory>,
     /// Each address in the view, with the last state that was acted on.
     addresses: BTreeMap<Epoch, AssignedAddress>,
 }
@@ -100,15 +89,9 @@ impl Supervisor {
         if self.has_service_finished() {
             self.host.reporter.send_report(AgentReport::Finished { instance_id: self.instance_id });
         }
-        if self
-            .host
-            .directory
-            .instance_path(self.instance_id)
-            .join(splice_api::STANDBY_FILE_PATH)
-            .exists()
-        {
-            self.working_directory.mark_standby();
-        }
+        let (directories, latest) =
+            (self.host.working_directories.clone(), self.assignment.borrow().clone());
+        drop(spawn_blocking(move || directories.finish_instance(&latest)).await);
         let Self { host, instance_id, mut assignment, log, .. } = self;
         host.reporter.send_report(AgentReport::Exited { instance_id, reason, cause: Some(cause) });
 
@@ -147,8 +130,9 @@ impl Supervisor {
             ("SPLICE_STOP_TIMEOUT_MS".into(), config.stop_timeout_ms.to_string()),
             ("SPLICE_RETIRE_TIMEOUT_MS".into(), config.retire_timeout_ms.to_string()),
         ]);
-        let (log, directory) =
-            (self.log.clone(), self.working_directory.prepare_launch(&launch_file.launch));
+        let directories = &self.host.working_directories;
+        let directory = directories.prepare_launch(&assignment, &launch_file.launch).await?;
+        let log = self.log.clone();
         let kept = match &program {
             Some(SelectedProgram::Kept(kept)) => Some(kept.clone()),
             _ => None,
@@ -310,16 +294,6 @@ async fn enforce_directive(
     sleep(save_timeout + Duration::from_millis(host.get_config().stop_timeout_ms)).await;
     process.kill_group();
     pending().await
-}
-
-/// Marks `directory` once the instance has released its service, or is told to stop.
-async fn mark_departure(
-    mut assignment: watch::Receiver<AgentInstance>,
-    directory: Arc<WorkingDirectory>,
-) {
-    if let Ok(latest) = assignment.wait_for(|it| it.directive != Directive::Run).await {
-        directory.mark_departure(latest.directive);
-    }
 }
 
 /// Waits until `predicate` accepts the directive, or the instance has left the view.

@@ -41,6 +41,7 @@ pub(crate) fn build_inventory(
     Ok(AgentInventory {
         origin: Some(host.origin),
         instances: instances.collect(),
+        directories: host.working_directories.list_inventory(),
         revocations: revocations
             .or_else(|| load_json(&directory.revocations_path()))
             .unwrap_or_default(),

@@ -120,6 +120,8 @@ pub struct AgentInventory {
     pub instances: Vec<InventoryInstance>,
     #[serde(default)]
     pub revocations: Revocations,
+    #[serde(default)]
+    pub directories: Vec<crate::InventoryDirectory>,
 }
 
 impl AgentInventory {

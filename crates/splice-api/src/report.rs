@@ -185,6 +185,9 @@ pub enum AgentReport {
     /// The host shuts down, and stops this holder or replica in `remaining_ms`. It needs
     /// `ShutdownStatus::can_evacuate`.
     ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
+    /// Corrects `AgentInstance::files`, which it needs. It precedes `Exited`. `is_activated` tells
+    /// whether a granted target has served.
+    Files { instance_id: InstanceId, has_files: bool, is_activated: bool },
 }
 
 impl InstanceReport {
@@ -210,6 +213,7 @@ impl AgentReport {
             | Self::AddressRemoved { instance_id, .. }
             | Self::ProgramDiffers { instance_id, .. }
             | Self::Finished { instance_id }
+            | Self::Files { instance_id, .. }
             | Self::ShutdownStarted { instance_id, .. }
             | Self::Exited { instance_id, .. } => *instance_id,
         }

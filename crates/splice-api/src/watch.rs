@@ -210,6 +210,9 @@ pub struct AgentInstance {
     /// shows that the host runs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_suspected: bool,
+    /// Present once control accepts `AgentReport::Files`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<crate::InstanceFiles>,
 }
 
 /// What must happen to an instance's process.

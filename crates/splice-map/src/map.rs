@@ -252,6 +252,11 @@ impl RouteMap {
             self.cluster.topics.push(Topic::Service(service_id));
         }
         if service.is_deleted && service.instances.is_empty() {
+            if let Some(copy) =
+                service.files.get_current().filter(|_| !service.recovery.is_finished)
+            {
+                self.cluster.history.push_deleted_files(service_id, copy.clone());
+            }
             self.index.edit_activity(Edit::Remove, service);
             self.services.remove(&service_id);
         }

@@ -333,6 +333,9 @@ pub(crate) fn describe_holder_wait(service: &ServiceRecord) -> Option<String> {
     if let Some(cause) = service.describe_withheld_start() {
         return Some(format!("another program, because {cause}"));
     }
+    if let Some(description) = service.describe_file_wait() {
+        return Some(description);
+    }
     Some(match (service.get_successor(), service.recovery.failure_count) {
         (Some(instance), _) => format!("the instance on host {} to start", instance.host),
         _ if !service.has_agent() => "an instance to join".to_owned(),

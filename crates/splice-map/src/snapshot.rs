@@ -32,8 +32,11 @@ impl RouteMap {
     /// Enters `version`. Newer fields return to their defaults, as on a node that has just loaded
     /// a snapshot in the previous version, so all nodes are equal from here on.
     pub(crate) fn upgrade_format(&mut self, version: FormatVersion) {
-        let (mut cluster, services) =
+        let (mut cluster, mut services) =
             decode_parts(&self.encode_snapshot(), version).expect("the map encoded this snapshot");
+        if version >= FormatVersion::V6 && !cluster.is_version_6() {
+            services.values_mut().for_each(|service| service.assume_files());
+        }
         cluster.format_version = version;
         *self = Self::from_parts(cluster, services);
     }

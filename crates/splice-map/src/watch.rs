@@ -306,6 +306,7 @@ impl RouteMap {
             is_redirect_extended: instance.is_redirect_extended,
             failed_program_digests: service.list_forbidden_programs(instance, &self.cluster),
             is_suspected: service.list_suspects(&self.cluster).contains(&Some(instance.id())),
+            files: self.cluster.is_version_6().then(|| service.describe_files(instance)),
         }
     }
 }

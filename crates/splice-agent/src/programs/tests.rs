@@ -67,6 +67,7 @@ fn compute_digest_in(
         program_digest,
         is_redirect_extended: false,
         is_suspected: false,
+        files: None,
         failed_program_digests: Vec::new(),
     };
     ProgramDigests::default().scan_program(&assignment).unwrap().digest

@@ -34,7 +34,8 @@ pub async fn finish_forced_evacuation(
         if discards_state && operation.cancelled_count == 0 {
             let options = RestartQuery {
                 keep_revision: service.pending_revision.is_some(),
-                discard_state: false,
+                // A server with files would otherwise start again on this host.
+                discard_state: service.replicas.is_empty(),
             };
             text += &format!("\nrestarting service {name}");
             let restarted =

@@ -110,6 +110,12 @@ impl RouteMap {
         };
         record.registration.origin = record.registration.origin.or(inventory.origin);
         adoption.has_revocations |= inventory.has_revocations();
+        for &directory in &inventory.directories {
+            let copy = crate::service::FileCopy::from_inventory(&host, directory);
+            if adoption.files.get(&directory.service_id).is_none_or(|it| copy.is_later_than(it)) {
+                adoption.files.insert(directory.service_id, copy);
+            }
+        }
         let instances = inventory.instances.into_iter();
         adoption.instances.extend(instances.map(|it| (it.instance_id, (host.clone(), it))));
         cluster.restored_hosts.remove(&host);
@@ -151,6 +157,11 @@ impl RouteMap {
         let routes: BTreeMap<_, _> =
             adoption.resolve_routes().into_iter().map(|(id, route)| (id, route.clone())).collect();
         let mut services = std::mem::take(&mut adoption.services);
+        for (service_id, copy) in std::mem::take(&mut adoption.files) {
+            if let Some(service) = services.get_mut(&service_id) {
+                service.files.adopt_copy(copy);
+            }
+        }
         let is_version_4 = self.cluster.is_version_4();
         let backup_urls: BTreeMap<_, _> =
             services.iter().map(|(&id, service)| (id, service.spec.listen.clone())).collect();

@@ -127,6 +127,14 @@ impl RouteMap {
                 });
             }
         }
+        for &directory in &inventory.directories {
+            self.update_service(directory.service_id, |service, _| {
+                if service.route.holder.is_none() || service.recovery.is_unverified {
+                    let copy = crate::service::FileCopy::from_inventory(host, directory);
+                    service.files.adopt_copy(copy);
+                }
+            });
+        }
         if inventory.has_revocations() {
             self.admit_users();
         }

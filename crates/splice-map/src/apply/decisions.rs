@@ -114,7 +114,10 @@ impl RouteMap {
     }
 
     fn launch_first_instance(&mut self, service_id: ServiceId, host: &str) {
-        if self.accepts_instance(host) {
+        // A cordon keeps new services away, and this one has not left yet.
+        let required_host =
+            self.services.get(&service_id).and_then(|it| it.files.get_required_host());
+        if self.accepts_instance(host) || required_host == Some(host) {
             self.update_service(service_id, |service, cluster| {
                 if service.has_agent() && service.needs_first_instance() {
                     service.add_instance(Location::Host(host), AddressPolicy::Random, cluster);

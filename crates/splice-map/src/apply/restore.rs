@@ -38,6 +38,9 @@ impl RouteMap {
         }
         let (mut backup, mut services) = decode_parts(bytes, self.format_version())
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
+        if self.cluster.is_version_6() && !backup.is_version_6() {
+            services.values_mut().for_each(|service| service.assume_files());
+        }
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
         let is_other_cluster =
             backup.quic_secret != self.cluster.quic_secret || backup.version >= self.version();
@@ -308,6 +311,10 @@ impl RouteMap {
             return Ok(());
         }
         let cluster = &mut self.cluster;
+        service.adopt_holder_files();
+        if let Some(copy) = cluster.history.find_deleted_files(service.id()) {
+            service.files.adopt_copy(copy.clone());
+        }
         service.ownership = Default::default();
         service.forget_replica();
         let trial = service.get_open_trial().filter(|_| cluster.is_version_4());

@@ -129,6 +129,9 @@ impl RouteMap {
                 }
                 return;
             }
+            if options.discard_state {
+                service.files.discard_files();
+            }
             let is_latest_on_trial = service.get_open_trial().is_some()
                 && service.revisions.get_pending_index().is_none();
             if service.route.holder.is_some() {

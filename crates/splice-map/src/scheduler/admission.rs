@@ -15,6 +15,7 @@ use super::{
     canaries::{CanarySelector, ProvenBatches},
     capacity::{Blocker, Capacity, Exemption, RATE_WINDOW_MS, require},
     evacuated_replicas::{plan_evacuated_replicas, reserve_released_replicas},
+    files::FilePlacement,
     replicas::plan_replicas,
     reservations::Reservations,
 };
@@ -78,10 +79,9 @@ pub(super) fn plan_admissions(
     admission.admit_overdue_departures(max_blocked_count);
     admission.capacity.count_stalled_launches(true);
     for service in launches {
-        if !admission.capacity.has_candidates() {
-            break;
+        if admission.capacity.has_candidates() || service.files.get_required_host().is_some() {
+            admission.plan_launch(service);
         }
-        admission.plan_launch(service);
     }
     admission.capacity.count_stalled_launches(false);
     // A move replaces the replica, so a service with a due move gets one only if that must wait.
@@ -121,17 +121,26 @@ struct MovePlanner<'a, 'b> {
 
 impl<'a> MovePlanner<'a, '_> {
     fn plan_launch(&mut self, service: &'a ServiceRecord) {
-        let requested =
-            service.spec.host.as_ref().map(|host| self.capacity.check_target(service, host, 0));
+        let failed_hosts = list_avoided_hosts(service, &service.recovery.start_failure_hosts);
+        let placement = self.observation.select_file_placement(service);
+        let requested = match placement {
+            FilePlacement::Deferred => return,
+            FilePlacement::Required(host) => Some(self.capacity.check_restart(host)),
+            FilePlacement::Preferred(host)
+                if !self.observation.expects_power_off(host)
+                    && !self.observation.has_missed_heartbeats(host)
+                    && failed_hosts.iter().all(|it| it != host) =>
+            {
+                Some(self.capacity.check_target(service, host, 0))
+            }
+            _ => service.spec.host.as_ref().map(|it| self.capacity.check_target(service, it, 0)),
+        };
         let selection = match requested.or_else(|| self.select_former_host(service, 0).map(Ok)) {
+            Some(result) if matches!(placement, FilePlacement::Required(_)) => result,
             Some(result @ (Ok(_) | Err(Blocker::HostBudget(_) | Blocker::TransferBudget(_)))) => {
                 result
             }
-            _ => {
-                let failed_hosts =
-                    list_avoided_hosts(service, &service.recovery.start_failure_hosts);
-                self.capacity.select_target(service, None, &failed_hosts, 0)
-            }
+            _ => self.capacity.select_target(service, None, &failed_hosts, 0),
         };
         if let Ok(host) = selection {
             self.capacity.reserve_launch(service, host);
@@ -384,6 +393,14 @@ impl<'a> MovePlanner<'a, '_> {
         self.capacity.check_source(source_host, state_bytes)?;
         if let Some(host) = &record.request.to {
             return self.capacity.check_target(service, host, state_bytes);
+        }
+        if service.should_stay_with_files(record, &self.observation.map.cluster) {
+            // The target of a takeover only tests the program, which any host can do.
+            match self.capacity.check_target(service, source_host, 0) {
+                Ok(_) if record.request.force && !record.failed_hosts.is_empty() => {}
+                Err(_) if record.request.force => {}
+                result => return result,
+            }
         }
         if record.departure.is_some()
             && let Some(host) = self.select_former_host(service, state_bytes)

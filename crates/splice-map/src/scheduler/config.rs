@@ -43,6 +43,8 @@ pub struct SchedulerConfig {
     pub queue_timeout_ms: u64,
     /// The time for an instance to become ready, or for an agent to add an address.
     pub start_timeout_ms: u64,
+    /// The time for which a server with files waits for their silent host, before it starts empty.
+    pub file_host_timeout_ms: u64,
     /// The time after which the source of a granted move is asked to abort.
     pub grant_timeout_ms: u64,
     /// The time after which a completed move finishes without confirmation of its source's exit.
@@ -142,6 +144,7 @@ impl Default for SchedulerConfig {
             max_pressure_delay_ms: 2_000,
             queue_timeout_ms: 60_000,
             start_timeout_ms: 30_000,
+            file_host_timeout_ms: 45_000,
             grant_timeout_ms: 600_000,
             retire_timeout_ms: 30_000,
             min_healthy_ms: 10_000,

@@ -8,6 +8,7 @@ mod capacity;
 mod client_errors;
 mod config;
 mod evacuated_replicas;
+mod files;
 mod gateway_expiry;
 mod health;
 mod host_probes;

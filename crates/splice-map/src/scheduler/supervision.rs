@@ -198,7 +198,7 @@ impl Observation<'_> {
         host: &str,
         started_at_ms: u64,
     ) -> Option<String> {
-        let timeout_ms = self.config.start_timeout_ms;
+        let timeout_ms = self.get_start_timeout_ms(service, host);
         if self.has_elapsed(started_at_ms, timeout_ms) {
             return Some(format!("the instance on host {host} was not ready in {timeout_ms} ms"));
         }

@@ -103,7 +103,7 @@ impl ServiceRecord {
         cluster: &mut Cluster,
     ) -> Option<()> {
         let instance = self.get_instance(target.instance_id)?;
-        let ForcedTakeover { generation, cause } =
+        let ForcedTakeover { generation, mut cause } =
             instance.takeover.clone().filter(|_| !self.is_holder(target.instance_id))?;
         let (build, source) = (instance.build, self.route.holder?);
         let is_source_unchanged = self.get_active_move()?.attempt.as_ref()?.source == source;
@@ -113,6 +113,12 @@ impl ServiceRecord {
         {
             let reason = "the holder has changed or finished".to_owned();
             return self.abandon_attempt(target.epoch, reason, cluster).or(Some(()));
+        }
+        if self.is_leaving_host(self.get_active_move()?) {
+            if let Some(host) = self.files.get_required_host() {
+                cause += &format!("; its files stay behind on host {host}");
+            }
+            self.files.discard_files();
         }
         self.record_activation(build, cluster);
         let described_target = self.describe_placement(target);
@@ -126,8 +132,9 @@ impl ServiceRecord {
         self.previous_holder = status.source.clone();
         self.record_state_loss(LossKind::ForcedTakeover, &reason, cluster);
         self.fence_generation(&reason, cluster);
-        // Its agent then sets its files aside, as after any move.
-        if let Some(source) = self.get_instance_mut(source.instance_id) {
+        // Its agent then sets its files aside, as after any move, unless the next holder needs them.
+        let needs_files = self.files.get_current().is_some_and(|copy| copy.is_state);
+        if let Some(source) = self.get_instance_mut(source.instance_id).filter(|_| !needs_files) {
             source.directive = Directive::Retire;
         }
         let instance = self.get_instance_mut(target.instance_id)?;
@@ -140,7 +147,10 @@ impl ServiceRecord {
         if let Some(target) = self.get_successor().filter(|_| self.route.holder.is_none())
             && target.takeover.is_some()
         {
-            self.start_generation(target.first_placement, cluster);
+            let placement = target.first_placement;
+            if self.can_take_over_without_files(cluster) {
+                self.start_generation(placement, cluster);
+            }
         }
     }
 }

@@ -73,6 +73,8 @@ pub(crate) struct InstanceRecord {
     /// Set by its `RunsAdapter` report.
     #[serde(with = "As::<Since5<Option<Stored>>>")]
     pub(super) adapter: Option<splice_api::AdapterProgram>,
+    #[serde(with = "As::<crate::Since6<Stored>>")]
+    pub(super) directory_status: splice_api::DirectoryStatus,
     /// The epochs that recalls have given it, each with the epoch of its address.
     #[serde(with = "As::<crate::Since6>")]
     pub(super) address_aliases: Vec<(Epoch, Epoch)>,
@@ -121,6 +123,7 @@ impl InstanceRecord {
         (self.id(), self.directive, self.pid) == (other.id(), other.directive, other.pid)
             && self.addresses == other.addresses
             && self.build == other.build
+            && self.directory_status == other.directory_status
             && self.is_redirect_extended == other.is_redirect_extended
     }
 }
@@ -173,6 +176,7 @@ impl ServiceRecord {
             takeover: None,
             moves_as_image: false,
             adapter: None,
+            directory_status: Default::default(),
             address_aliases: Vec::new(),
             replica_address: ReplicaAddress::default(),
         }

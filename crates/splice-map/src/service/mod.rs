@@ -4,6 +4,7 @@ mod adoption;
 mod departure;
 mod deployments;
 mod evacuations;
+mod files;
 mod forced_takeover;
 mod images;
 mod instance;
@@ -35,6 +36,7 @@ pub(crate) use self::{
     departure::DepartureCause,
     deployments::RESTART_REASON,
     evacuations::PendingEvacuation,
+    files::FileCopy,
     instance::{InstanceRecord, Location},
     moves::{DEFAULT_MAX_ATTEMPTS, MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
@@ -109,6 +111,8 @@ pub(crate) struct ServiceRecord {
     /// A list of outbound destinations has applied to it, so gateways may still carry connections.
     #[serde(with = "As::<crate::Since5>")]
     pub has_had_outbound_list: bool,
+    #[serde(with = "As::<crate::Since6>")]
+    pub files: files::Files,
 }
 
 impl ServiceRecord {
@@ -142,6 +146,7 @@ impl ServiceRecord {
             policy_due_at_ms: None,
             evacuations: Vec::new(),
             has_had_outbound_list: false,
+            files: Default::default(),
         }
     }
 
@@ -241,6 +246,7 @@ impl ServiceRecord {
         self.advance_takeover(cluster);
         self.advance_spare_target(cluster);
         self.advance_replication(cluster);
+        self.track_files(cluster);
         self.advance_evacuations(cluster);
         self.finish_settled_moves(cluster);
         self.advance_ownership(cluster);

@@ -207,6 +207,9 @@ impl ServiceRecord {
                     assigned.epoch == epoch && assigned.state == AddressState::Removing
                 });
             }
+            AgentReport::Files { instance_id, has_files, is_activated } => {
+                self.handle_files_report(instance_id, has_files, is_activated, cluster);
+            }
             AgentReport::Finished { instance_id } => self.handle_finished(instance_id, cluster),
             AgentReport::Exited { instance_id, reason, cause } => {
                 self.handle_exit(instance_id, reason, cause, cluster);
@@ -353,6 +356,7 @@ impl ServiceRecord {
             if attempt.target.instance_id != instance_id {
                 self.state_bytes = statistics.state_bytes;
             }
+            self.files.record_release(epoch);
             self.complete_move(epoch, cluster);
         } else if self.is_replica(instance_id)
             || self.is_holder(instance_id) && self.replication.deposed_id.is_some()
@@ -362,6 +366,7 @@ impl ServiceRecord {
     }
 
     fn handle_active(&mut self, instance_id: InstanceId, epoch: Epoch, cluster: &mut Cluster) {
+        self.files.record_activation(instance_id);
         let target = self.route.pending.map(|grant| (grant.target.instance_id, grant.target.epoch));
         if target == Some((instance_id, epoch)) && !self.is_recall_pending() {
             self.complete_move(epoch, cluster);

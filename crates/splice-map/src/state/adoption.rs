@@ -48,6 +48,9 @@ pub(crate) struct Adoption {
     /// The groups in which a gateway has listed a view of the lost cluster, of any version.
     #[serde(with = "As::<Since4>")]
     pub listed_groups: BTreeSet<String>,
+    /// The latest working directory of each service that any agent has listed.
+    #[serde(with = "As::<crate::Since6>")]
+    pub files: BTreeMap<ServiceId, crate::service::FileCopy>,
 }
 
 /// Lasts while only silent nodes may know of revocations from after a restored backup.

@@ -11,11 +11,12 @@ use serde_with::{As, Same};
 use splice_api::{ApiError, AuditEntry, ErrorCode, Move};
 use splice_proto::id::{MoveId, ServiceId};
 
-use crate::{Command, FormatVersion, Reply, Since2, Since3, Stored};
+use crate::{Command, FormatVersion, Reply, Since2, Since3, Stored, service::FileCopy};
 
 const MAX_FINISHED_MOVES: usize = 10_000;
 const MAX_AUDIT_ENTRIES: usize = 10_000;
 const MAX_FINISHED_SERVICES: usize = 10_000;
+const MAX_DELETED_SERVICES: usize = 10_000;
 /// This many replies stay cached at any age.
 const MIN_CACHED_REPLIES: usize = 10_000;
 /// Further replies stay cached for this time, which is 30 times the default timeout of a call.
@@ -42,6 +43,9 @@ pub(crate) struct History {
     /// The deployments that replaced a program, or whose service was deleted.
     #[serde(with = "As::<crate::Since4>")]
     pub irreversible_deployments: std::collections::BTreeSet<splice_api::OperationId>,
+    /// Where the deleted services had their files, oldest first. A backup may name an earlier host.
+    #[serde(with = "As::<crate::Since6>")]
+    deleted_files: VecDeque<(ServiceId, FileCopy)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +78,15 @@ impl CommandDigest {
 }
 
 impl History {
+    pub fn push_deleted_files(&mut self, service_id: ServiceId, copy: FileCopy) {
+        self.deleted_files.push_back((service_id, copy));
+        self.deleted_files.drain(..self.deleted_files.len().saturating_sub(MAX_DELETED_SERVICES));
+    }
+
+    pub fn find_deleted_files(&self, service_id: ServiceId) -> Option<&FileCopy> {
+        self.deleted_files.iter().rfind(|(id, _)| *id == service_id).map(|(_, copy)| copy)
+    }
+
     pub fn push_move(&mut self, status: Move) {
         self.move_order.push_back(status.move_id);
         self.moves.insert(status.move_id, Box::new(status));

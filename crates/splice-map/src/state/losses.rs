@@ -29,6 +29,8 @@ pub enum LossKind {
     ForcedResets,
     /// A gateway crashed or fell silent with clients.
     GatewayLost,
+    /// A server runs without the files that it had in its working directory.
+    FilesLost,
 }
 
 /// One loss of a service's state, or of clients.

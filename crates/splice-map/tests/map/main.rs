@@ -9,6 +9,7 @@ mod deadlines;
 mod deployments;
 mod external_moves;
 mod failed_builds;
+mod files;
 mod finish;
 mod fleet;
 mod flows;

@@ -80,6 +80,22 @@ define_layouts! {
         instances: Vec<InventoryInstance>,
         #[serde(with = "As::<Since3<Stored>>")]
         revocations: Revocations,
+        #[serde(with = "As::<crate::Since6<Vec<Stored>>>")]
+        directories: Vec<InventoryDirectory>,
+    }
+
+    struct InventoryDirectory {
+        service_id: ServiceId,
+        instance_id: InstanceId,
+        epoch: Epoch,
+    }
+
+    enum DirectoryStatus {
+        Unused,
+        Candidate,
+        Empty,
+        Current,
+        Moved,
     }
 
     struct InventoryInstance {

@@ -61,6 +61,7 @@ define_layouts! {
         ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
         Finished { instance_id: InstanceId },
         ShutdownStarted { instance_id: InstanceId, remaining_ms: u64 },
+        Files { instance_id: InstanceId, has_files: bool, is_activated: bool },
     }
 
     struct AbortDetails {
