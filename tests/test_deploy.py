@@ -83,6 +83,17 @@ def test_unit_is_valid_and_enabled(root: Path, role: str) -> None:
     assert (root / "etc/systemd/system/multi-user.target.wants" / unit).is_symlink()
 
 
+def test_instances_run_only_while_remote_file_systems_are_mounted(root: Path) -> None:
+    """systemd stops a unit before those that it starts after."""
+
+    def list_predecessors(role: str) -> list[str]:
+        text = (root / f"etc/systemd/system/splice-{role}.service").read_text()
+        return " ".join(re.findall("^After=(.*)", text, re.MULTILINE)).split()
+
+    assert "remote-fs.target" in list_predecessors("agent")
+    assert {"remote-fs.target", "multi-user.target"} <= set(list_predecessors("agent-shutdown"))
+
+
 def test_unit_check_rejects_an_unknown_key(root: Path) -> None:
     unit_file = root / "etc/systemd/system/splice-agent.service"
     unit_file.with_stem("broken").write_text(unit_file.read_text().replace("KillMode", "Killmode"))
