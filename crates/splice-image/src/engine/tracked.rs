@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 
 use super::batch::Tracee;
-use super::files::FileCatalog;
+use super::files::{FileCatalog, View, is_deleted};
 use super::last_pid::read_last_pid;
 use super::memory::layout::LayoutUpdate;
+use super::memory::mappings::parse_mappings;
 use super::memory::pages::send_pages;
 use super::memory::ranges::Range;
 use super::memory::tracker::MemoryTracker;
@@ -27,6 +28,8 @@ const MAX_CURSOR_COUNT: usize = 14;
 pub struct TrackedProcess {
     pub tracee: Tracee,
     memory: Mutex<MemoryTracker>,
+    /// The content of `maps` at the last stop.
+    maps: Vec<u8>,
     registrations: Mutex<Registrations>,
     /// The result of [`TrackedTree::scan_ahead`].
     unsent_changes: Mutex<Option<(LayoutUpdate, Vec<Range>)>>,
@@ -92,7 +95,26 @@ impl TrackedTree {
         }
         let root = tree.processes.first().context("the tree is empty")?;
         update.last_pid = read_last_pid(tracer, self.get_tracee(root)?)?;
+        self.examine_deleted_files(tracer, files)?;
         Ok(update)
+    }
+
+    /// Finds out how the rounds can read each mapped file that has no name.
+    fn examine_deleted_files(&mut self, tracer: &mut Tracer, files: &FileCatalog) -> Result<()> {
+        let processes = Vec::from_iter(self.processes.values().map(|it| &it.tracee.process));
+        let texts = map_in_parallel(&processes, |process| process.read_file("maps"));
+        for (process, text) in self.processes.values_mut().zip(texts) {
+            process.maps = text?;
+        }
+        let (mut views, mut has_new_private_mapping) = (Vec::new(), false);
+        for TrackedProcess { tracee, memory, maps, .. } in self.processes.values() {
+            for entry in parse_mappings(maps)?.into_iter().filter(|it| is_deleted(it.path)) {
+                has_new_private_mapping |=
+                    !entry.is_shared() && !memory.lock().is_tracked(entry.range.0);
+                views.push(View { tracee, entry });
+            }
+        }
+        files.examine_deleted_files(tracer, views, has_new_private_mapping)
     }
 
     /// If the host reuses an id during the move, the target finds the thread's state undefined.
@@ -130,9 +152,9 @@ impl TrackedTree {
 
     /// The processes must be stopped.
     pub fn register_mappings(&self) -> Result<()> {
-        self.processes.values().try_for_each(|process| {
-            process.memory.lock().register_mappings(&process.tracee.process)
-        })
+        self.processes
+            .values()
+            .try_for_each(|process| process.memory.lock().register_mappings(&process.maps))
     }
 
     fn get_max_cursor_count(&self) -> usize {
@@ -155,28 +177,38 @@ impl TrackedTree {
         writer: &RecordWriter,
         refusals: Option<&RefusalList>,
     ) -> Result<()> {
-        let results = map_in_parallel(
-            &Vec::from_iter(&self.processes),
-            |&(&pid, TrackedProcess { tracee, memory, unsent_changes, .. })| {
-                let mut memory = memory.lock();
-                let changes = match refusals {
-                    Some(refusals) => Some(memory.scan_stopped(tracee, files, refusals)?),
-                    None if let Some(changes) = unsent_changes.lock().take() => Some(changes),
-                    None => memory.scan_running(tracee, files, self.get_max_cursor_count())?,
-                };
-                let Some((update, dirty)) = changes else { return Ok(()) };
-                writer.send(&Record::Layout { pid, update })?;
-                memory.unreadable = send_pages(tracee, &dirty, writer)?;
-                ensure!(
-                    refusals.is_none() || memory.unreadable.is_empty(),
-                    "the pages {:x?} of process {pid} are unreadable",
-                    memory.unreadable
-                );
-                Ok(())
-            },
-        );
-        results.into_iter().collect::<Result<()>>()?;
-        files.send_shared_memory(|pid| self.processes.get(&pid).map(|process| &process.tracee))
+        let processes = Vec::from_iter(self.processes.values());
+        let changes = map_in_parallel(&processes, |process| {
+            let TrackedProcess { tracee, memory, maps, unsent_changes, .. } = process;
+            match refusals {
+                Some(refusals) => {
+                    memory.lock().scan_stopped(tracee, maps, files, refusals).map(Some)
+                }
+                None if let Some(changes) = unsent_changes.lock().take() => Ok(Some(changes)),
+                None => memory.lock().scan_running(tracee, files, self.get_max_cursor_count()),
+            }
+        });
+        // A file needs its length before the target locks a mapping of it, or writes to one.
+        let is_complete =
+            files.send_shared_memory(|pid| self.processes.get(&pid).map(|it| &it.tracee))?;
+        ensure!(refusals.is_none() || is_complete, "a page of shared memory is unreadable");
+        let mut copies = Vec::new();
+        for (process, changes) in processes.into_iter().zip(changes) {
+            let Some((update, dirty)) = changes? else { continue };
+            writer.send(&Record::Layout { pid: process.tracee.process.pid, update })?;
+            copies.push((process, dirty));
+        }
+        let results = map_in_parallel(&copies, |(process, dirty)| {
+            let (mut memory, pid) = (process.memory.lock(), process.tracee.process.pid);
+            memory.unreadable = send_pages(&process.tracee, dirty, writer)?;
+            ensure!(
+                refusals.is_none() || memory.unreadable.is_empty(),
+                "the pages {:x?} of process {pid} are unreadable",
+                memory.unreadable
+            );
+            Ok(())
+        });
+        results.into_iter().collect()
     }
 }
 
@@ -188,6 +220,7 @@ impl TrackedProcess {
         Ok(Self {
             tracee,
             memory,
+            maps: Vec::new(),
             registrations: Mutex::default(),
             unsent_changes: Mutex::default(),
         })

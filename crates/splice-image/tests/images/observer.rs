@@ -117,7 +117,7 @@ fn remove_inode(field: &str) -> String {
 
 /// Returns the start, the end and the attributes of each mapping. It joins adjacent ones with equal
 /// attributes, because the kernel may or may not.
-pub fn list_mappings(directory: &str, should_hide_tracking: bool) -> Vec<(u64, u64, String)> {
+pub fn list_mappings(directory: &str, is_in_move: bool) -> Vec<(u64, u64, String)> {
     let smaps = read_text(&format!("{directory}/smaps"));
     let (mut mappings, mut header) = (Vec::<(u64, u64, String)>::new(), Vec::new());
     for line in smaps.lines() {
@@ -132,6 +132,9 @@ pub fn list_mappings(directory: &str, should_hide_tracking: bool) -> Vec<(u64, u
                 .unwrap();
             // Shared anonymous memory becomes a memfd with the same name.
             let name = header[5..].join(" ").replace("/memfd:/", "/");
+            // Of a file's several names, the target may show another.
+            let has_aliases = is_in_move && name.starts_with(splice_namespace::SERVICE_DIRECTORY);
+            let name = if has_aliases { "/".into() } else { name };
             let base = if Path::new(&name).is_absolute() {
                 start.wrapping_sub(parse_hex(header[2]))
             } else {
@@ -140,7 +143,7 @@ pub fn list_mappings(directory: &str, should_hide_tracking: bool) -> Vec<(u64, u
             // Whether a mapping that is no longer writable stays charged depends on its history.
             let flags = words[1..].iter().filter(|flag| **flag != "ac" || header[1].contains('w'));
             // A frozen source has the flag of its write tracking.
-            let flags = flags.filter(|flag| **flag != "uw" || !should_hide_tracking);
+            let flags = flags.filter(|flag| **flag != "uw" || !is_in_move);
             let attributes = format!("{} {name} {base:x} {:?}", header[1], Vec::from_iter(flags));
             match mappings.last_mut() {
                 Some(last) if last.1 == start && last.2 == attributes => last.1 = end,

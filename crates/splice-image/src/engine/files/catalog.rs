@@ -10,8 +10,10 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
+use super::content::exceeds_content_limit;
 use super::hashes::{FileVersion, get_version};
 use super::shared_memory::SharedMemoryCopier;
+use super::shared_probe::View;
 use super::{
     DirectorySource, FileId, FileReference, MAX_CONTENT_BYTES, PathClass, TemporarySource,
     WriteLog, check_path_exists, has_lost_path, is_deleted,
@@ -24,6 +26,8 @@ use crate::engine::memory::mappings::{MappingKind, MapsEntry, parse_mappings};
 use crate::engine::process::Process;
 use crate::engine::program::ProgramState;
 use crate::engine::records::{Record, RecordWriter};
+use crate::engine::survey::list_processes;
+use crate::engine::tracer::Tracer;
 
 /// The magic numbers of procfs, sysfs and both cgroup file systems.
 const KERNEL_FILE_SYSTEMS: [u64; 4] = [0x9fa0, 0x6265_6572, 0x0027_e0eb, 0x6367_7270];
@@ -34,7 +38,7 @@ enum FileKey {
     Mapped(PathBuf, Vec<u8>, u64),
     Open(PathBuf, FileVersion),
     Local(PathBuf),
-    /// The path from `/proc` and the inode of a file that travels as content.
+    /// The first path from `/proc` and the inode of a file that travels as content.
     Unnamed(PathBuf, u64),
     /// The host's pid, the address of offset 0, and the inode of a deleted file's private mapping.
     PrivateMapping(i32, u64, u64),
@@ -50,6 +54,10 @@ pub struct FileCatalog<'a> {
     program: &'a ProgramState,
     write_log: &'a WriteLog,
     ids: Mutex<HashMap<FileKey, FileId>>,
+    /// The first path of each file that travels as content. It may have had several.
+    unnamed_paths: Mutex<HashMap<FileIdentity, PathBuf>>,
+    /// The deleted files that were mapped at the last stop.
+    examined_identities: Mutex<HashSet<FileIdentity>>,
     shared_memory: Mutex<SharedMemoryCopier>,
     directory: Mutex<Option<DirectorySource>>,
     pub temporary: Mutex<TemporarySource>,
@@ -65,6 +73,8 @@ impl<'a> FileCatalog<'a> {
             program,
             write_log,
             ids: Mutex::default(),
+            unnamed_paths: Mutex::default(),
+            examined_identities: Mutex::default(),
             shared_memory: Mutex::default(),
             directory: Mutex::default(),
             temporary: Mutex::new(TemporarySource::new(write_log.clone())),
@@ -222,6 +232,9 @@ impl<'a> FileCatalog<'a> {
         {
             return self.add_content(entry.path, file, false);
         }
+        if let Some(id) = self.find_content(entry) {
+            return Ok(id);
+        }
         let base = entry.range.0.wrapping_sub(entry.offset);
         let key = FileKey::PrivateMapping(process.host_pid, base, entry.inode);
         let id = self.add_file(key, || Ok(FileReference::Unnamed { name: entry.path.into() }))?;
@@ -229,20 +242,76 @@ impl<'a> FileCatalog<'a> {
         Ok(id)
     }
 
-    fn add_unnamed_file(&self, path: &Path, inode: u64) -> Result<FileId> {
+    /// `maps` and `stat` can show different devices for one file, so an equal path suffices too.
+    fn get_unnamed_key(&self, path: &Path, identity: FileIdentity) -> FileKey {
+        let mut paths = self.unnamed_paths.lock();
+        FileKey::Unnamed(paths.entry(identity).or_insert_with(|| path.into()).clone(), identity.1)
+    }
+
+    fn add_unnamed_file(&self, path: &Path, identity: FileIdentity) -> Result<FileId> {
         let reference = || Ok(FileReference::Unnamed { name: path.into() });
-        self.add_file(FileKey::Unnamed(path.into(), inode), reference)
+        self.add_file(self.get_unnamed_key(path, identity), reference)
+    }
+
+    /// Returns the file of `entry`, if the engine has it open.
+    fn find_content(&self, entry: &MapsEntry) -> Option<FileId> {
+        let key = self.get_unnamed_key(entry.path, entry.get_identity()?);
+        let id = self.ids.lock().get(&key).copied();
+        id.filter(|id| self.shared_memory.lock().content.has_file(*id))
+    }
+
+    /// `views` are the stopped program's mappings with a deleted path. The engine reads a file
+    /// through a descriptor if the program has one, and examines the other shared ones.
+    pub fn examine_deleted_files(
+        &self,
+        tracer: &mut Tracer,
+        views: Vec<View>,
+        has_new_private_mapping: bool,
+    ) -> Result<()> {
+        let mut objects = HashMap::<FileIdentity, Vec<View>>::new();
+        for view in views.into_iter().filter(|view| view.entry.classify().is_ok()) {
+            objects
+                .entry(view.entry.get_identity().context("invalid device")?)
+                .or_default()
+                .push(view);
+        }
+        let identities = objects.keys().copied().collect();
+        let previous = std::mem::replace(&mut *self.examined_identities.lock(), identities);
+        // A file that moves may have lost its last name since the previous stop.
+        let may_have_had_name = |View { entry, .. }: &View| {
+            let path = self.program.options.normalize_path(entry.path);
+            !entry.is_shared()
+                && self.write_log.classify_path(&path) != PathClass::Host
+                && self.find_content(entry).is_none()
+        };
+        if has_new_private_mapping
+            || objects.keys().any(|it| !previous.contains(it))
+            || objects.values().flatten().any(may_have_had_name)
+        {
+            self.add_large_files(&list_processes(self.program));
+        }
+        for (identity, views) in objects {
+            let entry = &views[0].entry;
+            if self.find_content(entry).is_none()
+                && views.iter().any(|view| view.entry.is_shared())
+                && self.find_moved_path(identity).is_none()
+            {
+                let id = self.add_unnamed_file(entry.path, identity)?;
+                self.shared_memory.lock().examine_object(tracer, (id, identity), views)?;
+            }
+        }
+        Ok(())
     }
 
     fn add_content(&self, path: &Path, file: File, is_writable: bool) -> Result<FileId> {
         let metadata = file.metadata()?;
-        if metadata.len() > MAX_CONTENT_BYTES {
+        if exceeds_content_limit(&metadata) {
             bail!(Cause::Mapping(format!(
                 "{}, which the target lacks and which exceeds {MAX_CONTENT_BYTES} bytes",
                 path.display()
             )));
         }
-        let id = self.add_unnamed_file(path, metadata.ino())?;
+        let id = self.add_unnamed_file(path, get_identity(&metadata))?;
         let content = &mut self.shared_memory.lock().content;
         content.add_file(id, file, self.writer)?;
         if is_writable {
@@ -256,8 +325,9 @@ impl<'a> FileCatalog<'a> {
         if let Some(id) = self.add_renamed_mapping(entry)? {
             return Ok(id);
         }
-        let id = self.add_unnamed_file(entry.path, entry.inode)?;
-        self.shared_memory.lock().add_mapping(id, process.pid, entry);
+        let id =
+            self.add_unnamed_file(entry.path, entry.get_identity().context("invalid device")?)?;
+        self.shared_memory.lock().add_mapping(id, process.pid, entry)?;
         Ok(id)
     }
 
@@ -325,10 +395,11 @@ impl<'a> FileCatalog<'a> {
     }
 
     /// Sends the pages that have changed in the shared memory that was added since the last call.
+    /// Returns whether all were readable.
     pub fn send_shared_memory<'t>(
         &self,
         find_tracee: impl Fn(i32) -> Option<&'t Tracee>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.shared_memory.lock().send_changes(find_tracee, self.writer)
     }
 

@@ -5,19 +5,23 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::FileId;
-use super::content::ContentCopier;
+use super::content::{ContentCopier, is_zero, send_block};
+use super::shared_probe::{ObjectExtent, View};
+use super::{FileAttributes, FileId};
+use crate::Cause;
 use crate::engine::batch::Tracee;
+use crate::engine::identities::FileIdentity;
 use crate::engine::memory::mappings::MapsEntry;
 use crate::engine::memory::pages::{list_pages, read_pages, split_into_chunks};
 use crate::engine::memory::ranges::{
-    PAGE_SIZE, Range, count_bytes, has_overlap, subtract_ranges, unite_ranges,
+    PAGE_SIZE, Range, count_bytes, has_overlap, intersect_ranges, subtract_ranges,
 };
 use crate::engine::parallel::map_in_parallel;
 use crate::engine::records::{Record, RecordWriter};
+use crate::engine::tracer::Tracer;
 
 struct SharedMapping {
     pid: i32,
@@ -28,64 +32,113 @@ struct SharedMapping {
 }
 
 #[derive(Default)]
+struct SharedObject {
+    /// Those that were added since the last round.
+    mappings: Vec<SharedMapping>,
+    extent: ObjectExtent,
+    /// Why the last stop has found no extent.
+    cause: Option<Cause>,
+    sent_length: u64,
+    /// The hash of each page that the target has, by offset. The others have zeros.
+    hashes: HashMap<u64, u128>,
+}
+
+#[derive(Default)]
 pub struct SharedMemoryCopier {
-    mappings: BTreeMap<FileId, Vec<SharedMapping>>,
-    /// The hash of each page that the target has, by offset.
-    hashes: HashMap<(FileId, u64), u128>,
+    objects: BTreeMap<FileId, SharedObject>,
     /// The files that the engine can open, which it reads instead of their mappings.
     pub content: ContentCopier,
 }
 
 impl SharedMemoryCopier {
-    pub fn add_mapping(&mut self, id: FileId, pid: i32, entry: &MapsEntry) {
-        let (start, end) = entry.range;
-        let (base, offsets) =
-            (start.wrapping_sub(entry.offset), (entry.offset, entry.offset + end - start));
-        let is_writable = entry.check_read_only().is_err();
-        self.mappings.entry(id).or_default().push(SharedMapping {
-            pid,
-            base,
-            offsets,
-            is_writable,
-        });
-    }
-
-    pub fn send_changes<'t>(
+    /// `views` are all mappings of the file `id` in the stopped program, also the private ones.
+    pub fn examine_object(
         &mut self,
-        find_tracee: impl Fn(i32) -> Option<&'t Tracee>,
-        writer: &RecordWriter,
+        tracer: &mut Tracer,
+        (id, identity): (FileId, FileIdentity),
+        mut views: Vec<View>,
     ) -> Result<()> {
-        self.content.send_changes(writer)?;
-        for (id, mappings) in std::mem::take(&mut self.mappings) {
-            if self.content.has_file(id) {
-                if mappings.iter().any(|mapping| mapping.is_writable) {
-                    self.content.mark_writable(id, writer)?;
-                }
-                continue;
-            }
-            let mut visited = Vec::new();
-            for mapping in mappings {
-                let Some(tracee) = find_tracee(mapping.pid) else { continue };
-                let to_addresses = |range: &Range| {
-                    (range.0.wrapping_add(mapping.base), range.1.wrapping_add(mapping.base))
-                };
-                let ranges: Vec<Range> = subtract_ranges(&[mapping.offsets], &visited)
-                    .iter()
-                    .map(to_addresses)
-                    .collect();
-                let send_chunk =
-                    |chunk: &Vec<Range>| self.send_chunk(id, tracee, mapping.base, chunk, writer);
-                for hashes in map_in_parallel(&split_into_chunks(&ranges), send_chunk) {
-                    self.hashes
-                        .extend(hashes?.into_iter().map(|(offset, hash)| ((id, offset), hash)));
-                }
-                visited = unite_ranges(&visited, &[mapping.offsets]);
-            }
+        let object = self.objects.entry(id).or_default();
+        let (path, view_count) = (views[0].entry.path, views.len());
+        views.retain(|view| view.entry.is_shared());
+        // The private pages hide parts of the file, so the target could not join the two again.
+        let is_writable = views.iter().any(|view| view.entry.protection & libc::PROT_WRITE != 0);
+        object.cause = (is_writable && views.len() < view_count).then(|| {
+            let path = path.display();
+            Cause::Mapping(format!("{path} both shared and privately, without a descriptor"))
+        });
+        if let Err(error) = object.extent.update(tracer, identity.0, &views) {
+            object.cause = Some(error.downcast().context("examine shared memory")?);
         }
         Ok(())
     }
 
-    /// Returns the offset and the hash of each page that it has sent.
+    pub fn add_mapping(&mut self, id: FileId, pid: i32, entry: &MapsEntry) -> Result<(), Cause> {
+        let (base, offsets) = (entry.range.0.wrapping_sub(entry.offset), entry.get_offsets());
+        let is_writable = entry.check_read_only().is_err();
+        let object = self.objects.entry(id).or_default();
+        if let Some(cause) = object.cause.clone().filter(|_| !self.content.has_file(id)) {
+            return Err(cause);
+        }
+        object.mappings.push(SharedMapping { pid, base, offsets, is_writable });
+        Ok(())
+    }
+
+    /// Returns whether it could read every page, as it must if the program is stopped.
+    pub fn send_changes<'t>(
+        &mut self,
+        find_tracee: impl Fn(i32) -> Option<&'t Tracee>,
+        writer: &RecordWriter,
+    ) -> Result<bool> {
+        self.content.send_changes(writer)?;
+        let mut is_complete = true;
+        for (&id, object) in &mut self.objects {
+            let mappings = std::mem::take(&mut object.mappings);
+            if !self.content.has_file(id) {
+                is_complete &= object.send_changes(id, &mappings, &find_tracee, writer)?;
+            } else if mappings.iter().any(|mapping| mapping.is_writable) {
+                self.content.mark_writable(id, writer)?;
+            }
+        }
+        Ok(is_complete)
+    }
+}
+
+impl SharedObject {
+    fn send_changes<'t>(
+        &mut self,
+        id: FileId,
+        mappings: &[SharedMapping],
+        find_tracee: impl Fn(i32) -> Option<&'t Tracee>,
+        writer: &RecordWriter,
+    ) -> Result<bool> {
+        let length = self.extent.length;
+        if std::mem::replace(&mut self.sent_length, length) != length {
+            let attributes = FileAttributes { length, mode: 0o777, modification_time: (0, 0) };
+            writer.send(&Record::FileAttributes { id, attributes })?;
+            self.hashes.retain(|offset, _| *offset < length);
+        }
+        for (offset, page) in std::mem::take(&mut self.extent.unmapped_pages) {
+            self.hashes.extend(self.send_page(id, offset, &page, writer)?);
+        }
+        let mut unvisited = subtract_ranges(&self.extent.existing, &[(length, u64::MAX)]);
+        let mut is_complete = true;
+        for &SharedMapping { pid, base, offsets, .. } in mappings {
+            let Some(tracee) = find_tracee(pid) else { continue };
+            let ranges = intersect_ranges(&unvisited, &[offsets]).into_iter();
+            let ranges = ranges.map(|it| (it.0.wrapping_add(base), it.1.wrapping_add(base)));
+            let send_chunk = |chunk: &Vec<Range>| self.send_chunk(id, tracee, base, chunk, writer);
+            for result in map_in_parallel(&split_into_chunks(&Vec::from_iter(ranges)), send_chunk) {
+                let (hashes, is_readable) = result?;
+                self.hashes.extend(hashes);
+                is_complete &= is_readable;
+            }
+            unvisited = subtract_ranges(&unvisited, &[offsets]);
+        }
+        Ok(is_complete)
+    }
+
+    /// Returns the offset and the hash of each page that it has sent, and whether all were readable.
     fn send_chunk(
         &self,
         id: FileId,
@@ -93,32 +146,30 @@ impl SharedMemoryCopier {
         base: u64,
         chunk: &[Range],
         writer: &RecordWriter,
-    ) -> Result<Vec<(u64, u128)>> {
+    ) -> Result<(Vec<(u64, u128)>, bool)> {
         let mut sent = Vec::new();
         let (mut content, mut unreadable) = (vec![0; count_bytes(chunk) as usize], Vec::new());
         read_pages(tracee, chunk, &mut content, &mut unreadable);
-        let zero_hash = xxh3_128(&[0; PAGE_SIZE as usize]);
         for (address, page) in list_pages(chunk).zip(content.chunks(PAGE_SIZE as usize)) {
-            // Pages beyond the file's end are unreadable.
-            if has_overlap(&unreadable, (address, address + 1)) {
-                continue;
-            }
-            let (offset, hash) = (address.wrapping_sub(base), xxh3_128(page));
-            // A page that was never sent has zeros. The last one gives the target's file its length.
-            let is_last = chunk.last().is_some_and(|range| range.1 == address + PAGE_SIZE)
-                || !unreadable.is_empty();
-            if self
-                .hashes
-                .get(&(id, offset))
-                .map_or(is_last || hash != zero_hash, |known| *known != hash)
-            {
-                sent.push((offset, hash));
-                let record = Record::FileContent { id, offset };
-                writer.send_with_payload(&record, page.len(), |payload| {
-                    payload.copy_from_slice(page)
-                })?;
+            if !has_overlap(&unreadable, (address, address + 1)) {
+                sent.extend(self.send_page(id, address.wrapping_sub(base), page, writer)?);
             }
         }
-        Ok(sent)
+        Ok((sent, unreadable.is_empty()))
+    }
+
+    /// Returns the offset and the hash of `page` if the target had another.
+    fn send_page(
+        &self,
+        id: FileId,
+        offset: u64,
+        page: &[u8],
+        writer: &RecordWriter,
+    ) -> Result<Option<(u64, u128)>> {
+        let hash = xxh3_128(page);
+        if self.hashes.get(&offset).map_or_else(|| is_zero(page), |known| *known == hash) {
+            return Ok(None);
+        }
+        send_block(id, offset, page, writer).map(|()| Some((offset, hash)))
     }
 }

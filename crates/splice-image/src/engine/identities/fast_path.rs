@@ -19,7 +19,7 @@ use zerocopy::IntoBytes;
 
 use super::{IDENTITY_CALLS, IdentityTable};
 use crate::engine::batch::{Batch, SYSCALL_INSTRUCTION, Tracee, words};
-use crate::engine::memory::mappings::{MapsEntry, parse_mappings};
+use crate::engine::memory::mappings::{MapsEntry, parse_all_mappings};
 use crate::engine::memory::ranges::PAGE_SIZE;
 use crate::engine::seccomp::filter::push_reporting_filter;
 use crate::engine::skeleton::Skeleton;
@@ -94,7 +94,7 @@ fn plan_patches(
     known_sites: &mut FxHashMap<(u64, u64), Sites>,
 ) -> Result<Vec<(u64, Vec<u8>)>> {
     let text = tracee.process.read_file("maps")?;
-    let entries = parse_mappings(&text)?;
+    let entries = parse_all_mappings(&text)?;
     let Some(library) = entries.iter().find(|entry| is_library_code(entry)) else {
         return Ok(Vec::new());
     };

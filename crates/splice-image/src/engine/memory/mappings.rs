@@ -56,7 +56,10 @@ pub struct MapsEntry<'a> {
     pub protection_key: u8,
     /// Whether the engine's userfaultfd tracks its writes.
     pub is_tracked: bool,
+    /// Whether it has been tracked since the previous round, so that it has not been replaced.
+    pub is_known: bool,
     pub resident_bytes: u64,
+    pub has_swapped_pages: bool,
     unknown_flag: Option<&'a [u8]>,
 }
 
@@ -87,6 +90,7 @@ impl MapsEntry<'_> {
             _ if name.starts_with(b"/SYSV") => {
                 "System V shared memory that it has locked or advised".into()
             }
+            b"/secretmem (deleted)" => "secret memory, which no other process can read".into(),
             _ if !name.starts_with(b"/") => path.to_string(),
             _ if is_shared && is_deleted(self.path) => return Ok(MappingKind::SharedMemory),
             // Programs reset such a mapping to its file, whose content is out of reach. The name of
@@ -106,6 +110,16 @@ impl MapsEntry<'_> {
         let (major, minor) = str::from_utf8(self.device).ok()?.split_once(':')?;
         let [major, minor] = [major, minor].map(|text| u32::from_str_radix(text, 16).ok());
         Some((rustix::fs::makedev(major?, minor?), self.inode))
+    }
+
+    /// Returns the part of the file that it maps.
+    pub fn get_offsets(&self) -> Range {
+        (self.offset, self.offset + self.range.1 - self.range.0)
+    }
+
+    /// Whether a private mapping of a file may have been writable at any time.
+    pub fn was_writable(&self) -> bool {
+        self.flags.intersects(MappingFlags::ACCOUNTED | MappingFlags::NO_RESERVE)
     }
 
     /// Whether it maps a System V segment as `shmat` does. Its inode is then the segment's id.
@@ -160,6 +174,8 @@ pub fn parse_all_mappings(text: &[u8]) -> Result<Vec<MapsEntry<'_>>> {
             } else if let Some(size) = line.strip_prefix(b"Rss:") {
                 let kibibytes = str::from_utf8(size)?.trim().trim_end_matches(" kB");
                 entry.resident_bytes = kibibytes.parse::<u64>()? << 10;
+            } else if let Some(size) = line.strip_prefix(b"Swap:") {
+                entry.has_swapped_pages = !size.ends_with(b" 0 kB");
             }
         }
     }
@@ -201,7 +217,9 @@ fn parse_header(line: &[u8]) -> Option<MapsEntry<'_>> {
         path: Path::new(OsStr::from_bytes(fields.next().unwrap_or_default().trim_ascii_start())),
         protection_key: 0,
         is_tracked: false,
+        is_known: false,
         resident_bytes: 0,
+        has_swapped_pages: false,
         unknown_flag: None,
     })
 }

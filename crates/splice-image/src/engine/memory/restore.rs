@@ -212,10 +212,11 @@ fn push_flags(batch: &mut Batch, mapping: &Mapping, old_flags: MappingFlags) {
     }
     if (flags ^ old_flags).intersects(MappingFlags::LOCKED | MappingFlags::LOCKED_ON_FAULT) {
         if flags.contains(MappingFlags::LOCKED) {
-            let is_on_fault = flags.contains(MappingFlags::LOCKED_ON_FAULT);
-            // On a mapping without access, `mlock2` sets the flag and then fails to populate it.
-            let push = if mapping.protection == 0 { Batch::push_fallible } else { Batch::push };
-            push(batch, Sysno::mlock2, words![start, end - start, is_on_fault]);
+            batch.push(Sysno::mlock2, words![start, end - start, libc::MLOCK_ONFAULT]);
+            if !flags.contains(MappingFlags::LOCKED_ON_FAULT) {
+                // It sets the flag, and then fails for pages without access or beyond a file's end.
+                batch.push_fallible(Sysno::mlock2, words![start, end - start, 0]);
+            }
         } else {
             batch.push(Sysno::munlock, [start, end - start]);
         }

@@ -11,7 +11,9 @@ use syscalls::Sysno;
 use super::layout::{Backing, LayoutUpdate, Mapping, compare_layouts};
 use super::mappings::{MappingFlags, MappingKind, MapsEntry, parse_mappings};
 use super::pages::list_pages;
-use super::ranges::{Range, append_range, intersect_ranges, subtract_ranges, unite_ranges};
+use super::ranges::{
+    Range, append_range, has_overlap, intersect_ranges, subtract_ranges, unite_ranges,
+};
 use super::smaps::SmapsCursors;
 use crate::engine::batch::{Batch, Tracee, words};
 use crate::engine::files::FileCatalog;
@@ -71,11 +73,10 @@ impl MemoryTracker {
 
     /// Starts tracking the new mappings. The process must be stopped: the range of a mapping that it
     /// has replaced meanwhile would split the new one, and make its `mremap` fail.
-    pub fn register_mappings(&mut self, process: &Process) -> Result<()> {
+    pub fn register_mappings(&mut self, maps: &[u8]) -> Result<()> {
         let Some(userfaultfd) = &self.userfaultfd else { return Ok(()) };
-        let text = process.read_file("maps")?;
         let mut registered = Vec::new();
-        for (start, end) in list_ranges(&parse_mappings(&text)?, MapsEntry::has_private_pages) {
+        for (start, end) in list_ranges(&parse_mappings(maps)?, MapsEntry::has_private_pages) {
             // After a failure the rounds skip the range, and the freeze copies all of it.
             if !memory::is_page_tracked(&self.pagemap, start)?
                 && memory::register_range(userfaultfd, start, end).is_ok()
@@ -86,6 +87,17 @@ impl MemoryTracker {
         self.registered = unite_ranges(&self.registered, &registered);
         self.uncleared = unite_ranges(&self.uncleared, &registered);
         Ok(())
+    }
+
+    /// Returns whether the mapping at `address` has existed at an earlier stop.
+    pub fn is_tracked(&self, address: u64) -> bool {
+        memory::is_page_tracked(&self.pagemap, address).unwrap_or(false)
+    }
+
+    fn mark_known_entries(&self, entries: &mut [MapsEntry]) {
+        for entry in entries {
+            entry.is_known = entry.is_tracked && !has_overlap(&self.uncleared, entry.range);
+        }
     }
 
     /// Brings the new registrations among `entries` into a known state. That visits each page, so
@@ -118,6 +130,7 @@ impl MemoryTracker {
         }
         let mut entries = parse_mappings(&text)?;
         self.cursors.update_positions(&tracee.process, &entries, max_cursor_count);
+        self.mark_known_entries(&mut entries);
         let mappings = convert_entries(&tracee.process, &mut entries, files, None)?;
         self.clear_protections(&entries);
         let pages = match scan_pages(&self.pagemap, &mut self.regions, &entries, true) {
@@ -133,19 +146,21 @@ impl MemoryTracker {
     pub fn scan_stopped(
         &mut self,
         tracee: &Tracee,
+        maps: &[u8],
         files: &FileCatalog,
         refusals: &RefusalList,
     ) -> Result<(LayoutUpdate, Vec<Range>)> {
         let process = &*tracee.process;
-        let (maps, cursors) = (process.read_file("maps")?, std::mem::take(&mut self.cursors));
+        let cursors = std::mem::take(&mut self.cursors);
         let Self { userfaultfd, pagemap, regions, .. } = self;
         let is_tracked = |address| memory::is_page_tracked(pagemap, address).unwrap_or(false);
         let (pages, text) = run_both(
-            || scan_pages(pagemap, regions, &parse_mappings(&maps)?, false),
-            || cursors.read_flags(process, userfaultfd.as_ref(), &maps, is_tracked),
+            || scan_pages(pagemap, regions, &parse_mappings(maps)?, false),
+            || cursors.read_flags(process, userfaultfd.as_ref(), maps, is_tracked),
         );
         let (text, mut pages) = (text?, pages?);
         let mut entries = parse_mappings(&text)?;
+        self.mark_known_entries(&mut entries);
         let mappings = convert_entries(process, &mut entries, files, Some(refusals))?;
         let private = list_ranges(&entries, MapsEntry::has_private_pages);
         let discarded = self.find_discarded_pages(tracee, &pages.ambiguous)?;
