@@ -76,9 +76,6 @@ def test_database_survives_each_step_of_the_upgrade(tmp_path: Path) -> None:
         holder = cluster.get_holder("store")
         assert Path(f"/proc/{holder['pid']}/exe").samefile(SPLICE_BINARY)
 
-        cluster.run_command(
-            "host", "cordon", *(it.name for it in cluster.agents if it.name != holder["host"])
-        )
         os.kill(holder["pid"], signal.SIGKILL)
         cluster.wait_for_new_holder("store", holder)
         assert stack.enter_context(connect_client(address)).incr("count") == count + 1
