@@ -2,15 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use procfs::{CpuInfo, Current, CurrentSI, KernelStats, Meminfo};
+use procfs::{CpuInfo, Current, CurrentSI, KernelStats};
 use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
 use splice_client::ControlClient;
 use tokio::{sync::Notify, time::MissedTickBehavior};
 
-use crate::{host::Host, shutdown, usage::send_load_reports};
+use crate::{
+    available_memory::read_available_bytes, host::Host, shutdown, usage::send_load_reports,
+};
 
 /// Long enough to try three nodes in turn.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The first XSAVE state of AVX-512, and that of the protection keys.
+const REGISTER_COMPONENTS: [u32; 2] = [5, 9];
 
 /// Sends heartbeats and load reports, and repeats the last heartbeat for each of `requests`. It
 /// never returns.
@@ -20,6 +24,8 @@ pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>, requ
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut previous = CpuTicks::default();
     let cpu_features = CpuInfo::current().ok().and_then(|it| Some(it.flags(0)?.iter().collect()));
+    let lacks_image_support = splice_image::check_host_support().is_err();
+    let register_offsets = REGISTER_COMPONENTS.map(splice_io::get_xsave_offset);
     let mut last_heartbeat = None;
     loop {
         tokio::select! {
@@ -32,8 +38,10 @@ pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>, requ
                 current.compute_busy_percent(std::mem::replace(&mut previous, current));
             AgentHeartbeat {
                 cpu_percent,
-                available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
+                available_memory_bytes: read_available_bytes(),
                 cpu_features,
+                lacks_image_support,
+                register_offsets,
                 is_root_user: Some(rustix::process::geteuid().is_root()),
                 missing_address_count: host.metrics.missing_addresses.get() as u32,
                 has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,

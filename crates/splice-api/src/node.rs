@@ -58,6 +58,10 @@ pub struct AgentHeartbeat {
     pub cpu_features: Option<crate::CpuFeatures>,
     /// Whether the agent runs its instances as root. `None` if unknown.
     pub is_root_user: Option<bool>,
+    /// The host's kernel or architecture cannot continue a process image.
+    pub lacks_image_support: bool,
+    /// Where the CPU saves the AVX-512 registers and the protection keys. 0 if it has none, or if unknown.
+    pub register_offsets: [u16; 2],
 }
 
 /// A registered host.

@@ -22,6 +22,7 @@ mod tcp;
 mod tls;
 #[cfg(feature = "quic")]
 pub mod udp;
+mod xsave;
 
 pub use key_cache::KeyCache;
 pub use pacer::Pacer;
@@ -29,3 +30,4 @@ pub use poller::Poller;
 pub use ring::Ring;
 pub use stream::{Read, ReadBuffer, Stream, StreamState};
 pub use tls::MAX_TLS_WRITE_LEN;
+pub use xsave::get_xsave_offset;

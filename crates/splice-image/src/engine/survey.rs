@@ -18,6 +18,9 @@ use super::refusals::RefusalList;
 use super::timers::list_posix_timers;
 use crate::{Cause, Refusal};
 
+/// An image's size may count this much shared memory more than once.
+const MAX_RECOUNTED_KIBIBYTES: u64 = 64 << 10;
+
 pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
     let Ok(launch) = program.get_launch() else { return Vec::new() };
     let (refusals, streams) = (RefusalList::default(), StandardStreams::new(launch));
@@ -64,16 +67,19 @@ pub fn list_refusals(program: &ProgramState) -> Vec<Refusal> {
 }
 
 pub fn measure_memory(program: &ProgramState) -> u64 {
-    let statuses = list_processes(program)
-        .into_iter()
-        .filter_map(|process| process.read_fields("status").ok());
-    let count_kibibytes = |status: Fields| -> u64 {
-        ["RssAnon", "RssShmem", "VmSwap"]
-            .iter()
-            .filter_map(|key| status.parse::<u64>(key).ok())
-            .sum()
+    let processes = list_processes(program);
+    let read_sizes = |name, keys: &[&str]| -> Vec<u64> {
+        let texts = processes.iter().filter_map(|process| process.read_fields(name).ok());
+        let add_fields =
+            |text: Fields| keys.iter().filter_map(|key| text.parse::<u64>(key).ok()).sum();
+        texts.map(add_fields).collect()
     };
-    statuses.map(count_kibibytes).sum::<u64>() << 10
+    let mut shared = read_sizes("status", &["RssShmem"]);
+    // Only a walk of all pages divides them among the processes that share them.
+    if shared.iter().sum::<u64>() - shared.iter().max().unwrap_or(&0) > MAX_RECOUNTED_KIBIBYTES {
+        shared = read_sizes("smaps_rollup", &["Pss_Shmem"]);
+    }
+    read_sizes("status", &["RssAnon", "VmSwap"]).into_iter().chain(shared).sum::<u64>() << 10
 }
 
 pub fn add_observed_refusals(

@@ -11,6 +11,7 @@ const MOVES_PER_SEED: u32 = 8;
 
 pub fn list_trials() -> Vec<Trial> {
     let tests: [(&str, fn()); _] = [
+        ("shared_memory_counts_once", shared_memory_counts_once),
         (
             "file_with_both_kinds_of_mappings_and_no_descriptor_is_refused",
             file_with_both_kinds_of_mappings_and_no_descriptor_is_refused,
@@ -50,6 +51,19 @@ fn holes_of_shared_memory_stay_unallocated() {
         // A host with swapped pages or with huge ones can have more than the two that were read.
         assert_eq!(python.evaluate("sum(states.raw) <= 2048, memory[100 << 20]"), "(True, 1)");
     }
+}
+
+fn shared_memory_counts_once() {
+    let mut python = Python::start();
+    python.evaluate(
+        "(memory := mmap.mmap(-1, 64 << 20)).write(bytes(64 << 20)), (pipe := os.pipe())",
+    );
+    let read_memory = "(memory.find(b'x', 0), os.write(pipe[1], b'x'), time.sleep(600))";
+    python.evaluate(&format!(
+        "[(fork_child(lambda: {read_memory}), os.read(pipe[0], 1)) for _ in range(8)]"
+    ));
+    let mebibytes = python.host.get_program().get_requirements().memory_bytes >> 20;
+    assert!((64..256).contains(&mebibytes), "{mebibytes}");
 }
 
 /// The patch of the C library needs a free page near it.

@@ -197,6 +197,22 @@ fn host_with_excluded_registers_or_another_user_is_not_selected() {
 }
 
 #[test]
+fn host_without_image_support_or_with_another_register_layout_is_not_selected() {
+    for fit_index in 1..=3 {
+        let mut fleet = create_fleet_with_hosts(&[("avx avx2", 9); 3]);
+        let [fit, old, other] = [0, 1, 2].map(|step| format!("h{}", (fit_index + step) % 3 + 1));
+        fleet.host_loads.entry(old).or_default().lacks_image_support = true;
+        for (host, offsets) in [("h0", [0, 2688]), (&fit, [1088, 2688]), (&other, [832, 2432])] {
+            fleet.host_loads.entry(host.into()).or_default().register_offsets = offsets;
+        }
+        fleet.send_heartbeats();
+        let record = fleet.run_move(MoveRequest { to: Some(other), ..build_move("s0") });
+        assert_contains(record.reason, "registers in another layout");
+        assert_eq!(fleet.run_move(build_move("s0")).target.unwrap().host, fit);
+    }
+}
+
+#[test]
 fn move_to_an_unfit_host_is_refused_at_once_by_name() {
     let mut fleet = create_fleet_with_hosts(&[("avx", 9), ("avx avx2", 1)]);
     for (host, cause) in [

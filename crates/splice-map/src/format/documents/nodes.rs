@@ -181,6 +181,10 @@ define_layouts! {
         cpu_features: Option<CpuFeatures>,
         #[serde(with = "As::<crate::Since5>")]
         is_root_user: Option<bool>,
+        #[serde(with = "As::<crate::Since6>")]
+        lacks_image_support: bool,
+        #[serde(with = "As::<crate::Since6>")]
+        register_offsets: [u16; 2],
     }
 
     struct GatewayHeartbeat {

@@ -15,6 +15,8 @@ pub(crate) enum Mismatch {
          program's first CPU; start the service with --env LD_BIND_NOW=1"
     )]
     ExcludedFeatures(CpuFeatures),
+    #[error("saves the CPU's registers in another layout than the source")]
+    RegisterLayout,
     #[error("runs services as root, unlike the source")]
     RootUser,
     #[error("does not run services as root, unlike the source")]
@@ -26,17 +28,27 @@ pub(crate) enum Mismatch {
 pub(super) struct Platform {
     cpu_features: Option<CpuFeatures>,
     is_root_user: Option<bool>,
+    lacks_image_support: bool,
+    register_offsets: [u16; 2],
 }
 
 impl From<AgentHeartbeat> for Platform {
     fn from(load: AgentHeartbeat) -> Self {
-        Self { cpu_features: load.cpu_features, is_root_user: load.is_root_user }
+        let AgentHeartbeat {
+            cpu_features,
+            is_root_user,
+            lacks_image_support,
+            register_offsets,
+            ..
+        } = load;
+        Self { cpu_features, is_root_user, lacks_image_support, register_offsets }
     }
 }
 
 /// The default is that of a service which is no image, and fits every host.
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct ImageRules {
+    is_image: bool,
     required: Platform,
     excluded_features: CpuFeatures,
 }
@@ -52,7 +64,7 @@ impl ImageRules {
         // The requirements can be absent, or still be those of the previous host.
         required.cpu_features =
             Some(requirements.cpu_features.add_all(required.cpu_features.unwrap_or_default()));
-        Self { required, excluded_features: requirements.excluded_cpu_features }
+        Self { is_image: true, required, excluded_features: requirements.excluded_cpu_features }
     }
 
     pub fn check_host(&self, host: Platform) -> Result<(), Mismatch> {
@@ -64,11 +76,20 @@ impl ImageRules {
                 return Err(Mismatch::ExcludedFeatures(excluded));
             }
         }
+        let mut offsets = self.required.register_offsets.into_iter().zip(host.register_offsets);
+        if offsets.any(|(required, own)| required != own && required != 0 && own != 0) {
+            return Err(Mismatch::RegisterLayout);
+        }
         match self.required.is_root_user.zip(host.is_root_user) {
             Some((false, true)) => Err(Mismatch::RootUser),
             Some((true, false)) => Err(Mismatch::OtherUser),
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether `host` would refuse the image, or restart it from its declared state.
+    pub fn is_unsupported(&self, host: Platform) -> bool {
+        self.is_image && host.lacks_image_support
     }
 
     /// Returns whether the image could not return from `host`, because that has more features.
