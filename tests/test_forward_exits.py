@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import socket
 import ssl
@@ -184,3 +185,36 @@ def test_killed_watchdog_is_replaced(cluster: Cluster, name: str) -> None:
     command_line = Path(f"/proc/{new_pid}/cmdline")
     expected = f"splice-watchdog\0{server_pids[0]}\0"
     wait_until(lambda: command_line.read_text().endswith(expected), "its command")
+
+
+def test_crash_resets_the_client_while_the_sidecar_has_no_free_descriptor() -> None:
+    # Changing another user's limit needs a capability.
+    with run_unprivileged_cluster("--control-nodes=1", user_id=os.geteuid()) as cluster:
+        command = build_evaluating_command(startup=WORKER_STARTUP)
+        with socket.create_connection(create_tcp_service(cluster, "full", command)) as client:
+            client.settimeout(TIMEOUT_S)
+            ending = f"client.recv(1) and {KILL}"
+            client.sendall(f"pass_to_worker(client, {ending!r})\n".encode())
+            assert client.makefile("rb").read(6) == b"prefix"
+            resource.prlimit(cluster.get_holder("full")["pid"], resource.RLIMIT_NOFILE, (8, 8))
+            client.sendall(b"!")
+            with pytest.raises(ConnectionResetError):
+                client.recv(1)
+
+
+def test_upload_to_a_half_closed_server_moves(cluster: Cluster, name: str) -> None:
+    startup = "def hold(client): globals().update(upload=client.dup()), client.shutdown(1)"
+    address = create_tcp_service(cluster, name, build_evaluating_command(startup=startup))
+    with (
+        socket.create_connection(address, TIMEOUT_S) as upload,
+        EvaluatingClient(address) as client,
+    ):
+        upload.sendall(b"hold(client) or threading.Event().wait()\n")
+        assert upload.recv(1) == b""
+        upload.sendall(bytes(200_000))
+        upload.shutdown(socket.SHUT_WR)
+        # The relay's socket is in `LAST_ACK` once it has all input and the FIN.
+        states = "[line.split()[3] for line in open('/proc/net/tcp')]"
+        wait_until(lambda: "09" in client.evaluate(states), "the end of the upload")
+        cluster.run_command("move", name)
+        assert client.evaluate("len(upload.makefile('rb').read())") == 200_000

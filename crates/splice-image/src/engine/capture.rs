@@ -1,6 +1,6 @@
 //! The source's thread: rounds of copying, the freeze, and the release or the thaw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,7 @@ use super::process_state::capture_states;
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordWriter};
 use super::refusals::{RefusalList, convert_error, explain_error};
+use super::start_times::list_readers;
 use super::stop::{StoppedTree, Stopper};
 use super::survey::{add_observed_refusals, check_process, list_processes};
 use super::system_v::SystemVState;
@@ -68,6 +69,7 @@ pub(crate) fn run_source(
         table: Table::default(),
         epoll_reader: EpollReader::default(),
         throttle: Throttle::default(),
+        start_time_readers: list_readers(&list_processes(program)),
         last_stop: None,
         stop_interval: MIN_STOP_INTERVAL,
         has_failed_stop: false,
@@ -108,6 +110,8 @@ struct Capture<'a> {
     table: Table,
     epoll_reader: EpollReader,
     throttle: Throttle,
+    /// The host's pids of the processes that compare start times.
+    start_time_readers: BTreeSet<i32>,
     last_stop: Option<Instant>,
     stop_interval: Duration,
     /// Another stop would take as long to fail.
@@ -410,7 +414,16 @@ impl Capture<'_> {
             .iter()
             .filter(|(key, _)| !relayed_keys.contains(key))
             .map(|(key, fd)| (*key, *fd));
-        let unheld = UnheldConnections::classify(unheld.collect(), &listeners)?;
+        let unheld = UnheldConnections::classify(
+            unheld.collect(),
+            &listeners,
+            &program.options.create_socket,
+        )?;
+        let bind_order = table.list_udp_bind_order(program, &tree)?;
+        if !bind_order.is_empty() {
+            writer.send(&Record::UdpBindOrder(bind_order))?;
+        }
+        self.send_process_details(&tree)?;
         let _previous_table = self.send_table(table, list_fd_limits(&tree)?)?;
         let mut detached = Vec::new();
         let result = unheld.detach_all(&listeners, &mut detached);
@@ -438,6 +451,23 @@ impl Capture<'_> {
             "froze the program"
         );
         Ok(tree)
+    }
+
+    fn send_process_details(&mut self, tree: &StoppedTree) -> Result<()> {
+        let continued = tree.list_live().filter(|stopped| stopped.had_pending_continuation());
+        let pids = Vec::from_iter(continued.map(|stopped| stopped.process.pid));
+        if !pids.is_empty() {
+            self.writer.send(&Record::PendingContinuations(pids))?;
+        }
+        let readers = &self.start_time_readers;
+        let Some(reader) = tree.list_live().find(|it| readers.contains(&it.process.host_pid))
+        else {
+            return Ok(());
+        };
+        let (translator, reader) =
+            (self.program.monitor.start_times.lock(), self.tracked.get_tracee(reader)?);
+        let times = translator.capture(&mut self.tracer, reader, tree, readers)?;
+        times.map_or(Ok(()), |times| self.writer.send(&Record::StartTimes(times)))
     }
 
     /// Ends the write tracking, and leaves the address spaces as they were before the move.

@@ -19,6 +19,7 @@ mod refusals;
 mod restore;
 mod seccomp;
 mod skeleton;
+mod start_times;
 mod stop;
 mod supervisor;
 mod survey;

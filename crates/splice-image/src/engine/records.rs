@@ -23,6 +23,7 @@ use super::memory::layout::LayoutUpdate;
 use super::memory::ranges::Range;
 use super::process_state::{ProcessState, Registrations};
 use super::seccomp::observations::UsedFeatures;
+use super::start_times::StartTimes;
 use super::system_v::SystemVState;
 use super::threads::state::ThreadState;
 use super::tree::TreeUpdate;
@@ -81,6 +82,11 @@ pub enum Record {
     CompareHosts,
     /// How the source translates the identities of its files, which other records have.
     Identities(IdentityTable),
+    /// The inodes of the UDP sockets that share an address, in the order in which to bind them.
+    UdpBindOrder(Vec<u64>),
+    StartTimes(StartTimes),
+    /// The processes that have a pending `SIGCONT`, which each batch discards.
+    PendingContinuations(Vec<i32>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -237,6 +237,11 @@ impl Restorer {
                         .send(TargetEvent::Reply(postcard::to_vec(&self.files.differences)?));
                 }
                 Record::Identities(table) => self.identities.source_table = table,
+                Record::UdpBindOrder(inodes) => self.descriptors.udp_bind_order = inodes,
+                Record::StartTimes(times) => {
+                    self.program.monitor.start_times.lock().restore(&mut self.skeleton, times)?
+                }
+                Record::PendingContinuations(pids) => self.skeleton.continued_pids = pids,
                 Record::Final(state) => return self.stage_image(state, input.events),
             }
         }
@@ -259,7 +264,11 @@ impl Restorer {
             install_translation(&mut self.skeleton, &identities)?;
             let _ = self.program.monitor.identities.set(identities);
         }
-        let queues = self.descriptors.restore_connections(&self.skeleton, state.connections)?;
+        let queues = self.descriptors.restore_connections(
+            &self.skeleton,
+            state.connections,
+            &self.program.options.create_socket,
+        )?;
         let mut batches = self.skeleton.start_batches();
         for lock in &state.locks {
             lock.push_restore(batches.get(lock.holder.0)?);
@@ -316,7 +325,7 @@ impl Restorer {
         batch.run(tracer, tracee)?;
 
         if threads.len() > 1 {
-            self.program.monitor.continuations.lock().mark_threaded(host_pid);
+            self.program.monitor.call_files.mark_threaded(host_pid);
         }
         let mut calls = self.program.interrupted_calls.lock();
         for (thread, host_tid) in threads.iter_mut().zip(&host_tids) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::sys::ptrace;
+use nix::sys::{ptrace, signal};
 use nix::unistd::Pid;
 use syscalls::Sysno;
 
@@ -50,6 +50,8 @@ pub struct Skeleton {
     /// Also has the zombies.
     members: BTreeMap<i32, (Lineage, Arc<Process>)>,
     root: Arc<Process>,
+    /// The processes that get a `SIGCONT` when they resume.
+    pub continued_pids: Vec<i32>,
     /// The resource limits that the target's host gives a program.
     pub host_limits: [[u64; 2]; 16],
     /// `/proc/self/exe` of the root before it was replaced.
@@ -85,7 +87,15 @@ impl Skeleton {
         }
         batch.run(&mut tracer, &process.tracee)?;
         let processes = BTreeMap::from([(root.pid, process)]);
-        Ok(Self { tracer, processes, members: BTreeMap::new(), root, host_limits, stub_path })
+        Ok(Self {
+            tracer,
+            processes,
+            members: BTreeMap::new(),
+            root,
+            continued_pids: Vec::new(),
+            host_limits,
+            stub_path,
+        })
     }
 
     pub fn get_max_fd_count(&self) -> RawFd {
@@ -342,6 +352,9 @@ impl Skeleton {
 
     /// Lets all threads run. The calling thread remains their tracer.
     pub fn resume_all(self, monitor: &Monitor) -> Result<()> {
+        for pid in &self.continued_pids {
+            let _ = signal::kill(Pid::from_raw(self.get_process(*pid)?.host_pid), signal::SIGCONT);
+        }
         let tids = self.processes.values().flat_map(|process| process.threads.values());
         // The first threads may already have ended a later one, or killed its process.
         let results = tids

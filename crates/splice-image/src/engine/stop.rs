@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::sys::ptrace;
+use nix::sys::{ptrace, signal};
 use nix::unistd::Pid;
 
 use super::batch::Tracee;
@@ -21,11 +21,12 @@ use super::threads::sleep_time::SleepStart;
 use super::tracer::{Stop, Tracer};
 use crate::{Cause, ClockOffsets};
 
-/// A thread does not stop during an uninterruptible call, such as `fsync`.
+/// A thread does not stop during an uninterruptible call, such as `fsync`. The timeout starts again
+/// with each thread that stops.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 /// After [`STOP_TIMEOUT`], the stops that have been reported are still read for this long.
 const LATE_STOP_ALLOWANCE: Duration = Duration::from_millis(100);
-/// The part of [`STOP_TIMEOUT`] for measuring sleeps, each of which waits for a certain CPU.
+/// The time for measuring sleeps, each of which waits for a certain CPU.
 const MEASURING_TIMEOUT: Duration = Duration::from_millis(100);
 /// The time for which a thread runs to leave the vDSO.
 const VDSO_EXIT_DELAY: Duration = Duration::from_micros(20);
@@ -53,6 +54,13 @@ pub struct StoppedProcess {
     pub threads: Vec<StoppedThread>,
 }
 
+impl StoppedProcess {
+    /// The `SIGSTOP` that ends a batch discards it, so it has to be sent again.
+    pub fn had_pending_continuation(&self) -> bool {
+        self.status.parse_radix("ShdPnd", 16).is_ok_and(|set| set >> (libc::SIGCONT - 1) & 1 != 0)
+    }
+}
+
 /// Dropping it resumes the program.
 pub struct StoppedTree {
     /// Parents precede their children.
@@ -75,15 +83,26 @@ impl Stopper<'_> {
     pub fn stop_tree(&mut self) -> Result<StoppedTree> {
         let root = self.program.get_launch()?.root.clone();
         ensure!(!root.has_exited(), "the program has exited");
-        let (supervisor, deadline) =
+        match self.should_measure_sleeps {
+            true => self.program.monitor.call_files.sample_threads(),
+            false => self.program.monitor.call_files.refresh_samples(),
+        }
+        let (supervisor, mut deadline) =
             (self.program.supervisor.clone(), Instant::now() + STOP_TIMEOUT);
+        let measuring_deadline = Instant::now() + MEASURING_TIMEOUT;
         let monitor = self.program.monitor.clone();
         let mut tree = StoppedTree { processes: Vec::new(), supervisor, monitor };
         // A parent stops first, because after a `vfork` it cannot stop until its child has run.
         let mut queue = VecDeque::from([(root.clone(), 0)]);
         loop {
             while let Some((process, parent_pid)) = queue.pop_front() {
-                self.stop_process(&mut tree, process, parent_pid, deadline)?;
+                self.stop_process(
+                    &mut tree,
+                    process,
+                    parent_pid,
+                    &mut deadline,
+                    measuring_deadline,
+                )?;
             }
             let mut missing: BTreeSet<i32> = root.list_ids("root/proc")?.into_iter().collect();
             missing.remove(&INIT_PID);
@@ -117,7 +136,8 @@ impl Stopper<'_> {
         tree: &mut StoppedTree,
         process: Arc<Process>,
         parent_pid: i32,
-        deadline: Instant,
+        deadline: &mut Instant,
+        measuring_deadline: Instant,
     ) -> Result<()> {
         let status = Fields(String::new());
         tree.processes.push(StoppedProcess {
@@ -129,21 +149,24 @@ impl Stopper<'_> {
         let stopped = tree.processes.last_mut().expect("it was just pushed");
         while !process.has_exited() {
             let mut tids = process.list_ids("task").unwrap_or_default();
-            tids.retain(|tid| stopped.threads.iter().all(|thread| thread.host_tid != *tid));
+            tids.retain(|tid| stopped.threads.binary_search_by_key(tid, |it| it.host_tid).is_err());
             if tids.is_empty() && !stopped.threads.is_empty() {
                 stopped.status = process.read_fields("status")?;
                 return self.prepare_threads(stopped);
             }
             ensure!(
-                Instant::now() < deadline,
-                "threads {tids:?} could not be traced within {STOP_TIMEOUT:?}"
+                Instant::now() < *deadline,
+                "{} threads could not be traced within {STOP_TIMEOUT:?}",
+                tids.len()
             );
-            self.stop_threads(stopped, tids, deadline)?;
+            // The threads that have stopped restart their calls, which must be recorded.
+            self.stop_threads(stopped, tids, deadline, measuring_deadline)
+                .inspect_err(|_| _ = self.prepare_threads(stopped))?;
         }
         // Its parent learns of the exit only after the tracer has.
         while let Ok(Some((tid, stop))) = self.tracer.wait_for_any(Instant::now()) {
             self.program.monitor.handle_stop(tid, stop);
-            ensure!(Instant::now() < deadline, "the program did not stop within {STOP_TIMEOUT:?}");
+            ensure!(Instant::now() < *deadline, "the program did not stop within {STOP_TIMEOUT:?}");
         }
         // A zombie stays until its parent waits. Init, or a parent that ignores SIGCHLD, reaps at once.
         match process.read_fields("status") {
@@ -160,9 +183,10 @@ impl Stopper<'_> {
         &mut self,
         stopped: &mut StoppedProcess,
         tids: Vec<i32>,
-        deadline: Instant,
+        deadline: &mut Instant,
+        measuring_deadline: Instant,
     ) -> Result<()> {
-        let is_early = || Instant::now() + STOP_TIMEOUT - MEASURING_TIMEOUT < deadline;
+        let is_early = || Instant::now() < measuring_deadline;
         let measured = tids.iter().filter(|_| self.should_measure_sleeps && is_early());
         let sleeps: BTreeMap<i32, SleepStart> = measured
             .filter_map(|tid| Some((*tid, SleepStart::measure(*tid, self.clocks).ok()??)))
@@ -174,13 +198,12 @@ impl Stopper<'_> {
             std::thread::yield_now();
         }
         let mut vdso_range = None;
-        while let Some(host_tid) = self.wait_for_interrupt(stopped, &mut running, deadline)? {
+        while let Some(host_tid) = self.wait_for_interrupt(stopped, &mut running, *deadline)? {
             let continuations = &self.program.monitor.continuations;
             continuations.lock().restore_registers(host_tid)?;
-            let mut registers = requests::get_registers(host_tid)?;
+            let registers = requests::get_registers(host_tid)?;
             let result = is_in_vdso(&stopped.process, &mut vdso_range, &registers);
             if result.as_ref().is_ok_and(|is_inside| !is_inside) {
-                continuations.lock().end_unsafe_transfer(host_tid, &mut registers);
                 let signal_mask = requests::get_signal_mask(host_tid)?;
                 let sleep_start_ns =
                     sleeps.get(&host_tid).and_then(|sleep| sleep.confirm(host_tid));
@@ -195,6 +218,7 @@ impl Stopper<'_> {
                 });
                 requests::set_signal_mask(host_tid, u64::MAX)?;
                 running.remove(&host_tid);
+                *deadline = Instant::now() + STOP_TIMEOUT;
                 continue;
             }
             ptrace::cont(Pid::from_raw(host_tid), None)?;
@@ -216,11 +240,18 @@ impl Stopper<'_> {
         running: &mut BTreeSet<i32>,
         deadline: Instant,
     ) -> Result<Option<i32>> {
-        while !running.is_empty() {
+        while let Some(&first_tid) = running.first() {
             let is_late = Instant::now() > deadline + LATE_STOP_ALLOWANCE;
-            let next = if is_late { None } else { self.tracer.wait_for_any(deadline)? };
+            let next = match self.tracer.poll_thread(first_tid) {
+                Some(stop) => Some((first_tid, stop)),
+                None if is_late => None,
+                None => self.tracer.wait_for_any(deadline)?,
+            };
             let (tid, stop) = next.with_context(|| {
-                format!("threads {running:?} did not stop within {STOP_TIMEOUT:?}")
+                let count = running.len();
+                format!(
+                    "{count} threads, such as {first_tid}, did not stop within {STOP_TIMEOUT:?}"
+                )
             })?;
             match stop {
                 // Whichever thread has called `execve` is now the only one, and has the leader's id.
@@ -247,7 +278,17 @@ impl Stopper<'_> {
         Ok(None)
     }
 
+    fn end_unsafe_transfers(&self, stopped: &mut StoppedProcess) {
+        let monitor = &self.program.monitor;
+        let continuations = monitor.continuations.lock();
+        for StoppedThread { host_tid, registers, .. } in &mut stopped.threads {
+            continuations.end_unsafe_transfer(*host_tid, registers, &monitor.call_files);
+        }
+    }
+
     fn prepare_threads(&mut self, stopped: &mut StoppedProcess) -> Result<()> {
+        // No other thread can close a descriptor any more.
+        self.end_unsafe_transfers(stopped);
         let tracee = Tracee::open(stopped.process.clone())?;
         for thread in &mut stopped.threads {
             ensure!(
@@ -256,7 +297,15 @@ impl Stopper<'_> {
             );
             abort_restartable_sequence(&tracee, thread)?;
             let signaled_call = self.program.monitor.take_signaled_call(thread.host_tid);
-            self.calls.observe_thread(&tracee, thread, signaled_call, self.clocks.read_now_ns());
+            let is_same_sleep =
+                self.program.monitor.continuations.lock().is_sleeping(thread.host_tid);
+            self.calls.observe_thread(
+                &tracee,
+                thread,
+                signaled_call,
+                is_same_sleep,
+                self.clocks.read_now_ns(),
+            );
         }
         Ok(())
     }
@@ -305,6 +354,9 @@ impl StoppedTree {
         for thread in threads() {
             let _ = requests::set_registers(thread.host_tid, thread.registers);
             let _ = requests::set_signal_mask(thread.host_tid, thread.signal_mask);
+        }
+        for stopped in self.list_live().filter(|stopped| stopped.had_pending_continuation()) {
+            let _ = signal::kill(Pid::from_raw(stopped.process.host_pid), signal::SIGCONT);
         }
         for thread in threads() {
             // A killed thread cannot be resumed.

@@ -37,12 +37,24 @@ struct State {
 impl Supervisor {
     /// Handles the stops of the calling thread's tracees, until all of them have exited.
     pub fn serve_tracees(&self, monitor: &Monitor) {
+        thread::scope(|scope| {
+            let builder = thread::Builder::new().name("image-sampler".into());
+            if let Err(error) = builder.spawn_scoped(scope, || monitor.call_files.run_sampler()) {
+                tracing::warn!("cannot start the sampler of blocked calls: {error}");
+            }
+            let result = catch_unwind(AssertUnwindSafe(|| self.handle_stops(monitor)));
+            monitor.call_files.stop_sampler();
+            result.unwrap_or_else(|payload| resume_unwind(payload))
+        })
+    }
+
+    fn handle_stops(&self, monitor: &Monitor) {
         let (state, jobs_taken) = &*self.0;
         let signals = SigSet::from(WAKEUP_SIGNAL);
         install_wakeup_handler();
         let _ = signals.thread_unblock();
         state.lock().thread = Some((thread::current().id(), pthread_self()));
-        crashes::start_watch(state.lock().crash_scope.clone());
+        crashes::start_watch(state.lock().crash_scope.clone(), monitor.call_files.clone());
         let mut last_stop = Instant::now();
         loop {
             let mut has_ended = false;

@@ -10,7 +10,7 @@ use nix::unistd::Pid;
 use rustc_hash::FxHashMap;
 use syscalls::Sysno;
 
-use super::crashes::wait_for_tracee;
+use super::crashes::{poll_tracee, wait_for_tracee};
 use super::sys::ptrace::{get_registers, set_registers};
 
 /// Threads die with the tracer. They never run with the engine's registers, or after a release.
@@ -59,8 +59,23 @@ impl Tracer {
         }
     }
 
+    /// Returns the next stop of `tid` if it comes soon. A wait for any thread visits all of them.
+    pub fn poll_thread(&mut self, tid: i32) -> Option<Stop> {
+        let start = Instant::now();
+        loop {
+            let stop = poll_tracee(tid).map(decode_status);
+            if stop.is_some() || start.elapsed() > SPIN_DURATION {
+                return stop;
+            }
+            std::thread::yield_now();
+        }
+    }
+
     /// All other threads must be stopped, or be running a batch.
     pub fn wait_for_stop(&mut self, tid: i32) -> Result<Stop> {
+        if let Some(stop) = self.pending_stops.remove(&tid).or_else(|| self.poll_thread(tid)) {
+            return Ok(stop);
+        }
         loop {
             if let Some(stop) = self.pending_stops.remove(&tid) {
                 return Ok(stop);

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import select
@@ -18,6 +19,8 @@ libc = ctypes.CDLL(None, use_errno=True)
 Case = Iterator[None]
 CONTENT_LENGTH = 4 << 20
 CALL_TIMEOUT_S = 2
+# The number of further threads in the process of each call.
+IDLE_THREAD_COUNT = 0
 # The numbers of `poll` and `epoll_wait`, and of the reads and writes in which the cases block.
 BLOCKING_CALLS = (
     "0",
@@ -56,6 +59,8 @@ class Call:
             kept_fds = [it if isinstance(it, int) else it.fileno() for it in files]
             for fd in set(range(3, 256)).difference(kept_fds):
                 libc.close(fd)
+            for _ in range(IDLE_THREAD_COUNT):
+                threading.Thread(target=threading.Event().wait, daemon=True).start()
             self.run()
             os._exit(0)
 
@@ -376,21 +381,103 @@ def blocked_timeout_before_a_reuse_of_its_descriptor() -> Case:
     with receiver.dup():
         os.dup2(other_receiver.fileno(), receiver.fileno())
         sender.send(b"abc")
-        assert call.get_result() == -errno.EINTR, call.get_result()
+        assert call.get_result() == -errno.EBADF, call.get_result()
     assert other_receiver.recv(9) == b"other"
 
 
-def blocked_calls_that_end_as_after_sigstop() -> Case:
-    """A timed wait for events fails, and one of several threads gets its count so far."""
-    (_, writer), poller = os.pipe(), select.epoll()
-    buffer = ctypes.create_string_buffer(CONTENT_LENGTH)
-    calls = [
-        Call(lambda: libc.epoll_wait(poller.fileno(), buffer, 1, 1_000_000)),
-        Call(lambda: libc.write(writer, buffer, CONTENT_LENGTH)),
-    ]
+def blocked_read_on_a_replaced_descriptor() -> Case:
+    (receiver, _sender), (other_receiver, other_sender) = socket.socketpair(), socket.socketpair()
+    call = Call(lambda: len(os.read(receiver.fileno(), 5)))
+    wait_for_calls()
+    os.dup2(other_receiver.fileno(), receiver.fileno())
+    other_sender.send(b"other")
     yield
-    results = [call.get_result() for call in calls]
-    assert results == [-errno.EINTR, libc.fcntl(writer, 1032)], results  # F_GETPIPE_SZ
+    assert call.get_result() == -errno.EBADF, call.get_result()
+    assert other_receiver.recv(9) == b"other"
+
+
+def blocked_write_on_a_closed_and_reused_descriptor() -> Case:
+    (receiver, sender), (other_receiver, other_sender) = create_tcp_pair(), create_tcp_pair()
+    fd, original = os.dup(sender.fileno()), sender
+    call = Call(lambda: os.write(fd, bytes(CONTENT_LENGTH)))
+    wait_for_calls()
+    os.close(fd)
+    assert fcntl.fcntl(other_sender, fcntl.F_DUPFD, fd) == fd
+    yield
+    assert not is_readable(other_receiver)
+    original.close()
+    assert len(read_exactly(receiver.fileno(), CONTENT_LENGTH)) == call.get_result()
+
+
+def blocked_timed_wait_for_events() -> Case:
+    """It fails, as after `SIGSTOP`."""
+    poller, buffer = select.epoll(), ctypes.create_string_buffer(12)
+    call = Call(lambda: libc.epoll_wait(poller.fileno(), buffer, 1, 1_000_000))
+    yield
+    assert call.get_result() == -errno.EINTR, call.get_result()
+
+
+def write_while_children_exit() -> None:
+    """`SIGCHLD` wakes the writer, and a thread that changes its signal mask can dequeue it."""
+    (reader, writer), content, is_finished = os.pipe(), bytes(128 << 10), threading.Event()
+
+    def change_signal_mask() -> None:
+        masks = [ctypes.create_string_buffer(byte * 128) for byte in (b"\0", b"\2")]
+        while not is_finished.is_set():
+            for mask in masks:
+                libc.pthread_sigmask(signal.SIG_SETMASK, mask, None)
+
+    def read_after_exit(pid: int) -> None:
+        select.select([reader], [], [])
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        read_exactly(reader, len(content))
+
+    for _ in range(3):
+        threading.Thread(target=change_signal_mask, daemon=True).start()
+    for _ in range(100):
+        pid = os.posix_spawnp("sleep", ["sleep", "1000"], os.environ)
+        thread = threading.Thread(target=read_after_exit, args=[pid], daemon=True)
+        thread.start()
+        assert os.write(writer, content) == len(content)
+        thread.join()
+    is_finished.set()
+
+
+def sleep_under_taken_signals() -> Case:
+    def run_sleeps(sleep: Callable[[], int]) -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGWINCH])
+        for _ in range(2):
+            start_time = time.monotonic()
+            outcomes.append((sleep(), time.monotonic() - start_time >= CALL_TIMEOUT_S))
+            barrier.wait()
+
+    def take_signals() -> None:
+        # With one CPU, this thread usually dequeues the signal before the woken one runs.
+        for thread in threads:
+            path = Path(f"/proc/self/task/{thread.native_id}/syscall")
+            while path.read_text().split()[0] not in ("7", "202", "219", "230"):
+                time.sleep(0.001)
+        for _ in range(3 * len(threads)):
+            libc.kill(os.getpid(), signal.SIGWINCH)
+            signal.sigtimedwait([signal.SIGWINCH], 0)
+            time.sleep(0.002)
+
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])
+    outcomes: list[tuple[int, bool]] = []
+    for sleep in (
+        lambda: libc.usleep(CALL_TIMEOUT_S * 1_000_000),
+        lambda: libc.poll(None, 0, CALL_TIMEOUT_S * 1000),
+    ):
+        barrier, threads = threading.Barrier(2), [threading.Thread(target=run_sleeps, args=[sleep])]
+        threads[0].start()
+        os.sched_setscheduler(threads[0].native_id or 0, os.SCHED_BATCH, os.sched_param(0))
+        for _ in range(2):
+            take_signals()
+            yield
+            barrier.wait()
+    assert outcomes == [(0, True)] * 4, outcomes
 
 
 def end_calls_with_handler() -> Case:

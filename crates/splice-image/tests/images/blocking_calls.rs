@@ -8,6 +8,17 @@ type Interruption = fn(&mut Python);
 pub const INTERRUPTIONS: [(&str, Interruption); 2] =
     [("ignored_signals", send_ignored_signals), ("moves", abort_and_move)];
 
+/// These cases also run in processes that have a second thread.
+pub const THREADED_CASES: [&str; 7] = [
+    "blocked_write",
+    "blocked_writev",
+    "blocked_sendfile",
+    "blocked_splice",
+    "blocked_receive_of_all_bytes",
+    "blocked_messages",
+    "blocked_write_with_a_timeout",
+];
+
 fn send_ignored_signals(python: &mut Python) {
     python.evaluate("signal_calls(signal.SIGWINCH), signal_calls(signal.SIGPIPE)");
 }
@@ -19,8 +30,9 @@ fn abort_and_move(python: &mut Python) {
 }
 
 /// The case's calls are interrupted at each of its `yield` statements.
-pub fn check_call(name: &str, interrupt: Interruption) {
+pub fn check_call(name: &str, interrupt: Interruption, idle_thread_count: u32) {
     let mut python = Python::start();
+    python.evaluate(&format!("(IDLE_THREAD_COUNT := {idle_thread_count})"));
     python.evaluate(&format!("(case := {name}())"));
     while python.evaluate("next(case, 'finished')") != "finished" {
         python.evaluate("wait_for_calls()");
@@ -29,10 +41,15 @@ pub fn check_call(name: &str, interrupt: Interruption) {
 }
 
 pub fn handler_ends_a_continued_call() {
-    check_call("end_calls_with_handler", |python| {
+    let interrupt = |python: &mut Python| {
         send_ignored_signals(python);
         abort_and_move(python);
-    });
+    };
+    check_call("end_calls_with_handler", interrupt, 0);
+}
+
+pub fn writes_are_complete_while_children_exit() {
+    Python::start().evaluate("write_while_children_exit()");
 }
 
 pub fn random_bytes_are_complete_under_ignored_signals() {
@@ -56,4 +73,38 @@ fn check_timeouts(interrupt: Interruption) {
         (python.evaluate("any(call.is_alive() for call in CALLS)") == "False").then_some(())
     });
     python.evaluate("next(case, None)");
+}
+
+/// The first move finds calls that the kernel has restarted without a stop. The second finds later
+/// calls with the same registers.
+pub fn sleeps_last_although_another_thread_takes_their_signal() {
+    let mut python = Python::start();
+    python.evaluate("(case := sleep_under_taken_signals())");
+    while python.evaluate("next(case, 'finished')") != "finished" {
+        python.host.move_program();
+    }
+}
+
+pub fn thousands_of_threads_move() {
+    let mut python = Python::start();
+    python.evaluate("threading.stack_size(1 << 16), (event := threading.Event())");
+    python.evaluate("len(joins := [start_thread(event.wait) for _ in range(4000)])");
+    python.host.move_program();
+    assert_eq!(python.evaluate("event.set() or all(join() for join in joins)"), "True");
+}
+
+/// The mapping stands for the JDK's library.
+pub fn child_keeps_its_start_time() {
+    let mut python = Python::start();
+    python.evaluate("(file := open('libjava.so', 'w+b'), file.truncate(9), library := mmap.mmap(file.fileno(), 9))");
+    python.evaluate(
+        "(read_start := lambda child: open(f'/proc/{child.pid}/stat').read().split()[21])",
+    );
+    python.evaluate("(children := [])");
+    for _ in 0..3 {
+        python.evaluate("children.append(subprocess.Popen(['sleep', '1000'])), time.sleep(0.02)");
+        let expected = python.evaluate("list(map(read_start, children))");
+        python.host.move_program();
+        assert_eq!(python.evaluate("list(map(read_start, children))"), expected);
+    }
 }

@@ -125,3 +125,59 @@ pub fn connection_attempts_continue() {
     assert_eq!(python.evaluate("pending.getsockopt(6, socket.TCP_INFO, 1)"), "b'\\x02'");
     assert_eq!(python.evaluate("pending.getsockname()"), address);
 }
+
+/// The idle client is not in the accept queue, so it must not stand for the one that has reset.
+pub fn reset_connection_in_the_accept_queue_is_not_dropped() {
+    let mut python = Python::start();
+    python.evaluate("listener.setsockopt(6, socket.TCP_DEFER_ACCEPT, 1000)");
+    let (_idle, key) = (python.host.connect(PORT), python.host.connect(PORT));
+    let mut connection = python.host.connections.remove(&key).unwrap();
+    connection.send_line("last");
+    python.evaluate("select.select([listener], [], [])");
+    connection.socket.set_linger(Some(Duration::ZERO)).unwrap();
+    drop(connection);
+    let error = python.host.try_move(Fault::None, &mut |_| {}).unwrap_err();
+    assert!(error.to_string().contains("that it has not accepted"), "{error}");
+    assert_eq!(python.evaluate("listener.accept()[0].recv(9)"), "b'last\\n'");
+    python.host.move_program();
+}
+
+pub fn empty_unix_message_moves_after_a_shutdown() {
+    for (kind, ending) in [
+        ("SOCK_DGRAM", "pair[1].shutdown(socket.SHUT_RD)"),
+        ("SOCK_SEQPACKET", "pair[1].shutdown(socket.SHUT_RD)"),
+        ("SOCK_SEQPACKET", "pair[0].close()"),
+    ] {
+        let mut python = Python::start();
+        python.evaluate(&format!("(pair := socket.socketpair(type=socket.{kind}))"));
+        let messages = "[b'', b'first', b'', b'last']";
+        python.evaluate(&format!("list(map(pair[0].send, {messages})), {ending}"));
+        python.host.move_program();
+        python.host.move_program();
+        assert_eq!(
+            python.evaluate("[pair[1].recv(9, socket.MSG_DONTWAIT) for _ in range(4)]"),
+            messages
+        );
+    }
+}
+
+pub fn unread_error_of_a_udp_socket_does_not_refuse() {
+    let mut python = Python::start();
+    python.evaluate(
+        "(udp := socket.socket(type=2), udp.connect(('127.0.0.1', 9)), udp.send(b'metric'))",
+    );
+    python.evaluate("select.select([udp], [], [])");
+    python.host.move_program();
+    assert_eq!(python.evaluate("udp.getpeername()"), "('127.0.0.1', 9)");
+}
+
+/// With a comparison of each pair, this takes minutes.
+pub fn many_descriptions_of_one_inode_stay_distinct() {
+    let mut python = Python::start();
+    python.evaluate("len(fds := [os.eventfd(index + 1) for index in range(12_000)])");
+    python.evaluate("len(duplicates := [os.dup(fd) for fd in fds[::100]])");
+    python.host.move_program();
+    python.evaluate("[os.eventfd_write(fd, 1) for fd in duplicates]");
+    let expected = "[index + 1 + (index % 100 == 0) for index in range(12_000)]";
+    assert_eq!(python.evaluate(&format!("list(map(os.eventfd_read, fds)) == {expected}")), "True");
+}

@@ -4,9 +4,13 @@ import ctypes
 import fcntl
 import mmap
 import os
+import select
+import signal
 import socket
 import struct
 import tempfile
+import termios
+import time
 from collections.abc import Iterator
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -123,3 +127,122 @@ def case_system_v_objects() -> Case:
     for expected in struct.pack("q", 5) + b"first", struct.pack("q", 4):
         length = libc.msgrcv(queue, message, 8, ctypes.c_long(0), 0o4000)
         assert message.raw[: 8 + length] == expected
+
+
+def case_udp_sockets_that_share_a_port() -> Case:
+    def bind_socket(address: tuple[str, int], option: int) -> socket.socket:
+        member = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET, 2)
+        member.setsockopt(socket.SOL_SOCKET, option, 1)
+        member.bind(address)
+        return member
+
+    def list_receivers(members: list[socket.socket], client: socket.socket) -> list[socket.socket]:
+        client.send(b"?")
+        receivers: list[socket.socket] = select.select(members, [], [])[0]
+        assert receivers[0].recv(9) == b"?"
+        return receivers
+
+    groups, flows = [], []
+    for port, option in (7010, socket.SO_REUSEPORT), (7011, socket.SO_REUSEADDR):
+        for ip, client_ip in ("0.0.0.0", "127.0.0.1"), ("::1", "::1"):
+            members = [bind_socket((ip, port), option) for _ in range(4)]
+            # The kernel's order is then neither that of the descriptors nor that of the binds.
+            members.pop(0).close()
+            groups.append(([*members, bind_socket((ip, port), option)], (client_ip, port)))
+    for members, address in groups:
+        for _ in range(12):
+            client = socket.socket(members[0].family, socket.SOCK_DGRAM)
+            client.bind((address[0], 0))
+            client.connect(address)
+            flows.append((members, client, list_receivers(members, client)))
+    assert len({receivers[0] for _, _, receivers in flows[:24]}) > 2
+    for _, client, _ in flows:
+        client.send(b"queued")
+    yield
+    for _, client, receivers in flows:
+        assert select.select(receivers, [], [], 0)[0], receivers
+        assert receivers[0].recvfrom(9) == (b"queued", client.getsockname()), receivers
+    assert all(list_receivers(members, client) == it for members, client, it in flows)
+
+
+def case_unread_input_of_ended_connections() -> Case:
+    content, receivers = os.urandom(300_000), []
+    for is_reset in False, True:
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            # This makes the kernel grow the buffer.
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1 << 20)
+            sender = socket.create_connection(server.getsockname())
+            receiver = server.accept()[0]
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2 * len(content))
+        sender.sendall(content)
+        while fcntl.ioctl(sender, termios.TIOCOUTQ, bytes(4)) != bytes(4):
+            time.sleep(0.001)
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("2i", is_reset, 0))
+        sender.close()
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        receivers.append(receiver)
+    yield
+    # The closed peer answers with a reset, which must not discard input either.
+    receivers[0].send(b"late")
+    assert all(it.recv(len(content), socket.MSG_WAITALL) == content for it in receivers)
+    assert receivers[0].recv(1) == b""
+    try:
+        receivers[1].recv(1)
+    except ConnectionResetError:
+        return
+    raise AssertionError("the reset is lost")
+
+
+def case_owners_of_sockets_and_pipes() -> Case:
+    def describe_owners() -> list[object]:
+        peers = [it.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)[4:] for it in unix]
+        return [*peers, *(os.fstat(fd)[4:6] for fd in [*pipe, *(it.fileno() for it in sockets)])]
+
+    def set_effective_ids(user_id: int) -> None:
+        if os.getuid() == 0:
+            os.seteuid(0)
+            os.setegid(user_id and user_id + 1)
+            os.seteuid(user_id)
+
+    set_effective_ids(12345)
+    pipe, tcp = os.pipe(), socket.create_server(("127.0.0.1", 7012), reuse_port=True)
+    listener, client = socket.create_server("\0owners", family=1), socket.socket(socket.AF_UNIX)
+    pair = socket.socketpair()
+    set_effective_ids(23456)
+    client.connect("\0owners")
+    unix = [*pair, listener, client, listener.accept()[0]]
+    sockets = [*unix, tcp, socket.socket(type=socket.SOCK_DGRAM)]
+    set_effective_ids(0)
+    libc.prctl(4, 1)  # PR_SET_DUMPABLE
+    expected = describe_owners()
+    yield
+    assert describe_owners() == expected, (describe_owners(), expected)
+    set_effective_ids(12345)
+    socket.create_server(("127.0.0.1", 7012), reuse_port=True).close()
+
+
+def case_signals_of_descriptors_and_pending_continuation() -> Case:
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGRTMIN, signal.SIGCONT])
+    os.kill(os.getpid(), signal.SIGCONT)
+    reader, writer = os.pipe()
+    fcntl.fcntl(reader, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(reader, fcntl.F_SETSIG, signal.SIGRTMIN)
+    fcntl.fcntl(reader, fcntl.F_SETFL, os.O_ASYNC)
+    yield
+    assert signal.sigpending() == {signal.SIGCONT}
+    os.write(writer, b"!")
+    mask, info = struct.pack("Q", 1 << signal.SIGRTMIN - 1), ctypes.create_string_buffer(128)
+    libc.syscall(128, mask, info, None, 8)  # rt_sigtimedwait
+    assert struct.unpack_from("24xi", info.raw) == (reader,)
+
+
+def case_fired_entry_of_an_empty_pipe() -> Case:
+    (reader, writer), poller = os.pipe(), select.epoll()
+    poller.register(reader, select.EPOLLIN | select.EPOLLONESHOT)
+    os.write(writer, b"!")
+    assert poller.poll(0)
+    os.read(reader, 1)
+    yield
+    os.close(writer)
+    assert poller.poll(0) == []
+    assert os.read(reader, 1) == b""

@@ -52,6 +52,10 @@ fn main() {
         blocking_calls::random_bytes_are_complete_under_ignored_signals,
         blocking_calls::socket_timeouts_end_under_ignored_signals,
         blocking_calls::socket_timeouts_end_under_moves,
+        blocking_calls::writes_are_complete_while_children_exit,
+        blocking_calls::child_keeps_its_start_time,
+        blocking_calls::sleeps_last_although_another_thread_takes_their_signal,
+        blocking_calls::thousands_of_threads_move,
         busy::busy_program_survives_moves_and_aborts,
         busy::killed_program_ends_its_move,
         busy::killed_skeleton_leaves_the_source_unharmed,
@@ -59,6 +63,10 @@ fn main() {
         connections::connection_that_the_relay_has_reset_stays_reset,
         connections::connections_without_a_descriptor_return_to_the_relay,
         connections::corked_output_moves,
+        connections::empty_unix_message_moves_after_a_shutdown,
+        connections::many_descriptions_of_one_inode_stay_distinct,
+        connections::reset_connection_in_the_accept_queue_is_not_dropped,
+        connections::unread_error_of_a_udp_socket_does_not_refuse,
         connections::full_queues_and_half_closes_move,
         connections::restored_connection_carries_bulk_data,
         state::joined_mapping_keeps_its_later_writes,
@@ -82,8 +90,13 @@ fn main() {
     for name in list_functions("blocked_") {
         for (suffix, interruption) in blocking_calls::INTERRUPTIONS {
             trials.push(build_trial(format!("{name}_survives_{suffix}"), move || {
-                blocking_calls::check_call(name, interruption)
+                blocking_calls::check_call(name, interruption, 0)
             }));
+            if blocking_calls::THREADED_CASES.contains(&name) {
+                trials.push(build_trial(format!("threaded_{name}_survives_{suffix}"), move || {
+                    blocking_calls::check_call(name, interruption, 1)
+                }));
+            }
         }
     }
     trials.extend(

@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import os
+import select
 import signal
 import socket
 import struct
@@ -79,3 +80,31 @@ def refusal_of_descriptor_in_transit() -> Refusal:
     sender, _receiver = socket.socketpair()
     socket.send_fds(sender, [b"!"], [0])
     yield "a Unix socket with descriptors in its queue"
+
+
+def refusal_of_urgent_data() -> Refusal:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        sender, receiver = socket.create_connection(server.getsockname()), server.accept()[0]
+    sender.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
+    sender.send(b"before!", socket.MSG_OOB), sender.send(b"after"), sender.close()
+    select.select([], [], [receiver])
+    # The mark remains.
+    assert receiver.recv(1, socket.MSG_OOB) == b"!"
+    yield "a connection with unread urgent data"
+    assert receiver.makefile("rb").read() == b"beforeafter"
+
+
+def refusal_of_unfinished_datagram() -> Refusal:
+    with socket.socket(type=socket.SOCK_DGRAM) as udp:
+        udp.bind(("127.0.0.1", 0))
+        udp.sendto(b"header:", socket.MSG_MORE, udp.getsockname())
+        yield "a UDP socket with an unfinished datagram"
+        udp.sendto(b"body", udp.getsockname())
+        assert udp.recv(99) == b"header:body"
+
+
+def refusal_of_packets_in_a_closed_pipe() -> Refusal:
+    reader, writer = os.pipe2(os.O_DIRECT)
+    os.write(writer, b"first"), os.write(writer, b"second"), os.close(writer)
+    yield "a pipe in packet mode"
+    assert os.read(reader, 99) == b"first"

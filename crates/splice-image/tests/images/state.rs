@@ -5,7 +5,10 @@ use splice_image::ImageError;
 use crate::{host::Fault, python::Python};
 
 /// Only a freeze finds these, because the survey of a running program duplicates no descriptor.
-const FREEZE_ONLY_REFUSALS: [&str; 3] = [
+const FREEZE_ONLY_REFUSALS: [&str; 6] = [
+    "refusal_of_urgent_data",
+    "refusal_of_unfinished_datagram",
+    "refusal_of_packets_in_a_closed_pipe",
     "refusal_of_unread_inotify_event",
     "refusal_of_large_system_v_segment",
     "refusal_of_descriptor_in_transit",

@@ -155,6 +155,16 @@ impl Relay {
             && (self.has_output_ended || self.is_output_abandoned)
     }
 
+    /// Returns whether a server that has half-closed has yet to receive input. A move can reach that
+    /// only through this socket, which has an event when the server acknowledges the FIN.
+    pub fn has_undelivered_input(&self) -> bool {
+        let is_sending = |socket: &Socket| {
+            get_send_queue_len(socket.as_fd()).is_ok_and(|length| length > 0)
+                && socket.peer_addr().is_ok()
+        };
+        self.has_output_ended && self.connection.socket().is_some_and(is_sending)
+    }
+
     pub fn has_complete_upload(&self) -> bool {
         self.has_complete_upload
     }

@@ -83,7 +83,8 @@ impl RelayTable {
         if let Err(error) = &result {
             reset_stream(context, relay.stream(), error);
         }
-        if result.is_err() || relay.is_complete() || relay.poll_reset(context, key as u64) {
+        let is_delivered = relay.is_complete() && !relay.has_undelivered_input();
+        if result.is_err() || is_delivered || relay.poll_reset(context, key as u64) {
             self.keys_by_stream.remove(&self.relays.remove(key).stream());
         } else if relay.is_end_unconfirmed() {
             self.ended_keys.push(key);

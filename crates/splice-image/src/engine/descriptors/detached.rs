@@ -3,7 +3,7 @@
 //! The queues of such a connection cannot be peeked at. This is the only step of a freeze that
 //! changes anything, so it comes last, and the relay learns of each connection also after an error.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::fd::{OwnedFd, RawFd};
 use std::time::{Duration, Instant};
 
@@ -12,11 +12,12 @@ use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{self, RecvFlags, SocketFlags};
 
+use super::diagnostics::DiagnosticsSocket;
 use super::tcp::{self, TcpInfo, read_addresses, reset_connection};
 use super::tcp_queues::{duplicate_relay_socket, peek_send_queue, peek_stream};
 use crate::engine::process::Process;
 use crate::engine::sys::descriptor::poll_descriptor;
-use crate::{Cause, ConnectionKey, DetachedConnection};
+use crate::{Cause, ConnectionKey, DetachedConnection, SocketFactory};
 
 /// The kernel sends a closed socket's remaining output as fast as it is read, unless it has backed
 /// off to a retransmission timeout.
@@ -38,7 +39,11 @@ pub struct UnheldConnections {
 
 impl UnheldConnections {
     /// Fails if an accept queue has a connection that is not the relay's.
-    pub fn classify(sockets: Vec<(ConnectionKey, RawFd)>, listeners: &[Listener]) -> Result<Self> {
+    pub fn classify(
+        sockets: Vec<(ConnectionKey, RawFd)>,
+        listeners: &[Listener],
+        create_socket: &SocketFactory,
+    ) -> Result<Self> {
         let is_unaccepted = |(_, fd): &(ConnectionKey, RawFd)| {
             TcpInfo::read(fd).is_ok_and(|info| {
                 info.received_bytes == 0
@@ -46,15 +51,21 @@ impl UnheldConnections {
             })
         };
         let (unaccepted, closed): (Vec<_>, _) = sockets.into_iter().partition(is_unaccepted);
-        for port in listeners.iter().map(|listener| listener.port) {
-            let queued_count: u32 = listeners
-                .iter()
-                .filter(|other| other.port == port)
-                .map(|other| other.accept_queue_length)
-                .sum();
-            if unaccepted.iter().filter(|(key, _)| key.program.port() == port).count()
-                < queued_count as usize
-            {
+        let waiting_listeners = listeners.iter().filter(|it| it.accept_queue_length > 0);
+        for port in BTreeSet::from_iter(waiting_listeners.map(|listener| listener.port)) {
+            // A connection is not in the queue while that is full, or while `TCP_DEFER_ACCEPT` waits.
+            let (diagnostics, mut known_count) = (DiagnosticsSocket::open(create_socket)?, 0);
+            for (key, _) in unaccepted.iter().filter(|(key, _)| key.program.port() == port) {
+                let state = diagnostics.find_tcp_state(*key)?;
+                known_count += u32::from(matches!(state, Some(tcp::ESTABLISHED | tcp::CLOSE_WAIT)));
+            }
+            // The lengths are read again, because a handshake may have completed since the scan.
+            let mut queued_count = 0;
+            for listener in listeners.iter().filter(|listener| listener.port == port) {
+                let socket = listener.process.duplicate_descriptor(listener.fd)?;
+                queued_count += TcpInfo::read(&socket)?.accept_queue_length;
+            }
+            if known_count < queued_count {
                 bail!(Cause::Descriptor(format!(
                     "a listener on port {port} with a local or reset connection that it has not accepted"
                 )));

@@ -4,6 +4,7 @@
 //! creates each description, and passes it to the skeleton.
 
 pub mod detached;
+mod diagnostics;
 pub mod epoll;
 pub mod inotify;
 pub mod locks;
@@ -18,6 +19,7 @@ pub mod tcp;
 pub mod tcp_queues;
 mod timerfd;
 mod udp;
+pub mod udp_groups;
 mod unix;
 
 use std::net::SocketAddr;

@@ -1,6 +1,9 @@
 //! The allowlist of socket options. The seccomp filter reports every other `setsockopt`.
 
+use std::fs::Metadata;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use libc::*;
@@ -13,8 +16,16 @@ use crate::engine::sys::descriptor::{get_option, read_option, set_option};
 pub type OptionName = (c_int, c_int);
 
 pub const SO_BUF_LOCK: c_int = 72;
+pub const RECEIVE_BUFFER_LOCK: c_int = 2;
 const IP_LOCAL_PORT_RANGE: c_int = 51;
 const IPV6_ONLY: OptionName = (SOL_IPV6, IPV6_V6ONLY);
+/// The user and the group of a socket or a pipe. Linux has no such option.
+const OWNER: OptionName = (-1, 0);
+/// It is fixed when a Unix socket is created, and holds a user and a group like [`OWNER`].
+const PEER_OWNER: OptionName = (SOL_SOCKET, SO_PEERCRED);
+
+/// A user and a group.
+pub type Owner = [u32; 2];
 
 /// Programs set these for each connection or request. The filter lets them pass, and a scan always
 /// reads them.
@@ -67,6 +78,9 @@ pub const DENIED_OPTIONS: &[OptionName] = &[
     (SOL_TCP, TCP_ULP), (SOL_SOCKET, SO_ZEROCOPY), (SOL_TCP, TCP_FASTOPEN_CONNECT),
 ];
 
+pub static ENGINE_OWNER: LazyLock<Owner> =
+    LazyLock::new(|| [rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()]);
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct OptionValue {
     pub name: OptionName,
@@ -82,9 +96,29 @@ impl OptionValue {
         Some(Self { name, length, bytes })
     }
 
+    /// Returns `None` for the engine's own ids, which stand for those of the target's engine.
+    fn encode_owner(name: OptionName, owner: Owner) -> Option<Self> {
+        let bytes = zerocopy::transmute!([owner, [0; 2]]);
+        (owner != *ENGINE_OWNER).then_some(Self { name, length: 8, bytes })
+    }
+
+    fn decode_owner(&self) -> Owner {
+        let [owner, _]: [Owner; 2] = zerocopy::transmute!(self.bytes);
+        owner
+    }
+
+    pub fn is_port_reuse(&self) -> bool {
+        self.name == (SOL_SOCKET, SO_REUSEPORT) && self.bytes != [0; 16]
+    }
+
     pub fn apply(&self, socket: &OwnedFd) -> Result<()> {
         let (level, name) = self.name;
         let result = match get_buffer_lock(self.name) {
+            None if self.name == PEER_OWNER => Ok(()),
+            None if self.name == OWNER => {
+                let [user, group] = self.decode_owner();
+                std::os::unix::fs::fchown(socket, Some(user), Some(group))
+            }
             // The kernel doubles a buffer's size.
             Some(_) => {
                 set_option(socket, level, name, &(u128::from_ne_bytes(self.bytes) as i32 / 2))
@@ -105,7 +139,7 @@ impl OptionValue {
 fn get_buffer_lock(name: OptionName) -> Option<i32> {
     match name {
         (SOL_SOCKET, SO_SNDBUF) => Some(1),
-        (SOL_SOCKET, SO_RCVBUF) => Some(2),
+        (SOL_SOCKET, SO_RCVBUF) => Some(RECEIVE_BUFFER_LOCK),
         _ => None,
     }
 }
@@ -124,6 +158,26 @@ pub fn read_options(socket: &OwnedFd, features: &UsedFeatures) -> Vec<OptionValu
         .filter(|name| !is_automatic(**name));
     values.extend(names.filter_map(|name| OptionValue::read(socket, *name)));
     values
+}
+
+/// Returns the owner of a socket or a pipe, and that of a Unix socket's peer or `listen` call.
+pub fn read_owners(
+    file: &OwnedFd,
+    metadata: &Metadata,
+    is_unix_socket: bool,
+) -> impl Iterator<Item = OptionValue> + use<> {
+    let credentials =
+        is_unix_socket.then(|| get_option(file, SOL_SOCKET, SO_PEERCRED).ok()).flatten();
+    // The ids are -1 if the socket has none.
+    let peer =
+        credentials.map(|[_, user, group]: [u32; 3]| [user, group]).filter(|it| it[0] != u32::MAX);
+    let owner = OptionValue::encode_owner(OWNER, [metadata.uid(), metadata.gid()]);
+    owner.into_iter().chain(peer.and_then(|peer| OptionValue::encode_owner(PEER_OWNER, peer)))
+}
+
+/// Returns `None` if that is the engine's user and group.
+pub fn find_peer_owner(values: &[OptionValue]) -> Option<Owner> {
+    values.iter().find(|value| value.name == PEER_OWNER).map(OptionValue::decode_owner)
 }
 
 pub fn apply_options<'a>(

@@ -1,15 +1,17 @@
 //! Pipes, with their buffered bytes.
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::io::{Read, Write};
+use std::io::{PipeWriter, Read, Write};
 use std::os::fd::OwnedFd;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use rustix::fs::OFlags;
+use rustix::io::Errno;
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
 use serde::{Deserialize, Serialize};
 
 use super::reopen_descriptor;
+use crate::Cause;
 use crate::engine::sys::descriptor::get_unread_length;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -27,12 +29,27 @@ pub fn scan_pipe(pipe: &OwnedFd, inode: u64, flags: OFlags) -> Result<PipeEnd> {
         vec![0; if flags.contains(OFlags::WRONLY) { 0 } else { get_unread_length(pipe)? }];
     if !content.is_empty() {
         let (mut reader, writer) = std::io::pipe()?;
-        fcntl_setpipe_size(&writer, capacity)?;
+        set_capacity(&writer, capacity)?;
         tee(pipe, &writer, content.len(), SpliceFlags::NONBLOCK)?;
         drop(writer);
-        reader.read_exact(&mut content)?;
+        // A read ends at a packet's end, and discards the rest of a packet. Its writer may be closed.
+        let last_index = content.len() - 1;
+        let (start, end) = content.split_at_mut(last_index);
+        ensure!(
+            reader.read(start)? == last_index && reader.read(end)? == 1,
+            Cause::Descriptor("a pipe in packet mode".into())
+        );
     }
     Ok(PipeEnd { inode, capacity, content })
+}
+
+fn set_capacity(pipe: &PipeWriter, capacity: usize) -> Result<()> {
+    match fcntl_setpipe_size(pipe, capacity) {
+        Err(Errno::PERM) => bail!(Cause::Descriptor(format!(
+            "a pipe of {capacity} bytes, which exceeds fs.pipe-user-pages-soft or fs.pipe-max-size"
+        ))),
+        result => Ok(result.map(drop)?),
+    }
 }
 
 struct CreatedPipe {
@@ -51,7 +68,7 @@ impl PipeBuilder {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let (reader, writer) = std::io::pipe()?;
-                fcntl_setpipe_size(&writer, end.capacity)?;
+                set_capacity(&writer, end.capacity)?;
                 entry.insert(CreatedPipe {
                     ends: [(reader.into(), false), (writer.into(), false)],
                     is_filled: false,
@@ -59,10 +76,7 @@ impl PipeBuilder {
             }
         };
         if !end.content.is_empty() && !std::mem::replace(&mut pipe.is_filled, true) {
-            anyhow::ensure!(
-                end.content.len() <= end.capacity,
-                "a pipe's content exceeds its capacity"
-            );
+            ensure!(end.content.len() <= end.capacity, "a pipe's content exceeds its capacity");
             std::fs::File::from(pipe.ends[1].0.try_clone()?).write_all(&end.content)?;
         }
         let (original, is_taken) = &mut pipe.ends[usize::from(flags.contains(OFlags::WRONLY))];

@@ -13,7 +13,7 @@ use syscalls::Sysno;
 
 use super::epoll::{EpollReader, RawEntry};
 use super::locks::{FileLock, read_locks};
-use super::options::{CONNECTIONLESS_OPTIONS, read_options};
+use super::options::{CONNECTIONLESS_OPTIONS, read_options, read_owners};
 use super::support::{Kind, StandardStreams, classify_descriptor};
 use super::table::Table;
 use super::tcp::{TcpInfo, scan_tcp_socket};
@@ -199,7 +199,11 @@ impl Scanner<'_> {
             (Some(sent), Object::TcpConnection { .. }) if sent.object == object => {
                 sent.socket_options.clone()
             }
-            _ if is_socket => read_options(&file, self.features),
+            (_, Object::Pipe(_)) => read_owners(&file, &metadata, false).collect(),
+            _ if is_socket => {
+                let owners = read_owners(&file, &metadata, matches!(object, Object::Unix(_)));
+                owners.chain(read_options(&file, self.features)).collect()
+            }
             _ => Vec::new(),
         };
         if matches!(object, Object::TcpConnection { .. } | Object::TcpConnecting { .. }) {

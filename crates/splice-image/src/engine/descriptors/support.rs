@@ -62,6 +62,17 @@ pub fn get_socket_protocol(link: &str) -> Option<String> {
     Some(str::from_utf8(&name[..length]).ok()?.trim_end_matches('\0').to_owned())
 }
 
+/// Returns the descriptors of a process's sockets, with their inodes. It takes no duplicate, which
+/// would delay a `close` of the running process.
+pub fn list_socket_inodes(host_pid: i32) -> impl Iterator<Item = (RawFd, u64)> {
+    let entries = std::fs::read_dir(format!("/proc/{host_pid}/fd")).into_iter().flatten().flatten();
+    entries.filter_map(|entry| {
+        let target = std::fs::read_link(entry.path()).ok()?;
+        let inode = target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()?;
+        Some((entry.file_name().to_str()?.parse().ok()?, inode))
+    })
+}
+
 /// Fails with a [`Cause`] for a descriptor that cannot move. It must not be a standard stream.
 pub fn classify_descriptor(
     process: &Process,

@@ -161,19 +161,21 @@ pub fn start_connecting(
 }
 
 /// Creates one end of an established connection. It sends no packet, so it needs no listener, and
-/// the ends can be created in any order. `is_foreign` allows any local address.
+/// the ends can be created in any order. `is_foreign` allows any local address. The other end
+/// already has `sent_length` bytes.
 pub fn create_connected(
     create_socket: &SocketFactory,
     local: SocketAddr,
     remote: SocketAddr,
     is_foreign: bool,
+    sent_length: u32,
 ) -> Result<OwnedFd> {
     let socket = create_ip_socket(create_socket, local, libc::SOCK_STREAM, 0)?;
     let repair = || -> io::Result<()> {
         set_option(&socket, SOL_TCP, libc::TCP_REPAIR, &1)?;
-        for queue in [RECEIVE_QUEUE, SEND_QUEUE] {
+        for (queue, offset) in [(RECEIVE_QUEUE, 0), (SEND_QUEUE, sent_length)] {
             set_option(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &queue)?;
-            set_option(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &INITIAL_SEQUENCE)?;
+            set_option(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &(INITIAL_SEQUENCE + offset))?;
         }
         set_option(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &0)?;
         set_option(&socket, SOL_IP, libc::IP_TRANSPARENT, &1)?;
@@ -181,14 +183,19 @@ pub fn create_connected(
         net::connect(&socket, &remote)?;
         set_option(&socket, SOL_IP, libc::IP_TRANSPARENT, &i32::from(is_foreign))?;
         set_option(&socket, SOL_TCP, libc::TCP_REPAIR_OPTIONS, &NEGOTIATED_OPTIONS)?;
-        // `snd_wl1`, `snd_wnd`, `max_window`, `rcv_wnd` and `rcv_wup`.
-        let window =
-            [INITIAL_SEQUENCE, INITIAL_WINDOW, INITIAL_WINDOW, INITIAL_WINDOW, INITIAL_SEQUENCE];
-        set_option(&socket, SOL_TCP, libc::TCP_REPAIR_WINDOW, &window)?;
+        set_initial_window(&socket, 0)?;
         set_option(&socket, SOL_TCP, libc::TCP_REPAIR, &REPAIR_OFF)
     };
     repair().with_context(|| format!("restore the connection from {local} to {remote}"))?;
     Ok(socket)
+}
+
+/// `socket` must be in the repair mode, and have received `received_length` bytes.
+pub fn set_initial_window(socket: &OwnedFd, received_length: u32) -> io::Result<()> {
+    // `snd_wl1`, `snd_wnd`, `max_window`, `rcv_wnd` and `rcv_wup`.
+    let sequence = INITIAL_SEQUENCE + received_length;
+    let window = [sequence, INITIAL_WINDOW, INITIAL_WINDOW, INITIAL_WINDOW, sequence];
+    set_option(socket, SOL_TCP, libc::TCP_REPAIR_WINDOW, &window)
 }
 
 /// Resets the connection at once, although other descriptors refer to `socket`.

@@ -15,13 +15,13 @@ use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
 use serde::{Deserialize, Serialize};
 
 use super::DescriptionId;
-use super::options::SO_BUF_LOCK;
+use super::options::{RECEIVE_BUFFER_LOCK, SO_BUF_LOCK};
 use super::tcp::{self, TcpInfo, read_addresses};
-use crate::ConnectionKey;
 use crate::engine::sys::descriptor::poll_descriptor;
 use crate::engine::sys::descriptor::{
     self, get_option, get_unacknowledged_length, get_unread_length, set_option,
 };
+use crate::{Cause, ConnectionKey};
 
 /// A peek at a send queue also returns the acknowledged part of its first buffer.
 const MAX_ACKNOWLEDGED_PREFIX: usize = 1 << 20;
@@ -156,11 +156,32 @@ pub fn peek_send_queue(socket: &OwnedFd) -> Result<(Vec<u8>, u32)> {
 /// Also works for a Unix stream socket.
 pub fn peek_received_bytes(socket: &OwnedFd) -> Result<Vec<u8>> {
     let mut bytes = vec![0; get_unread_length(socket)?];
+    ensure!(
+        !has_urgent_mark(socket, bytes.len())?,
+        Cause::Descriptor("a connection with unread urgent data (MSG_OOB)".into())
+    );
     if !bytes.is_empty() {
         let (length, _) = net::recv(socket, &mut bytes, RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
         ensure!(length == bytes.len(), "a socket's queue has urgent data or control messages");
     }
     Ok(bytes)
+}
+
+/// Without `SO_OOBINLINE`, a TCP socket's `unread_length` ends at the mark, which remains after the
+/// program has read the urgent byte.
+fn has_urgent_mark(socket: &OwnedFd, unread_length: usize) -> Result<bool> {
+    if poll_descriptor(socket, PollFlags::PRI).contains(PollFlags::PRI) {
+        return Ok(true);
+    }
+    if unread_length == 0 {
+        return Ok(descriptor::is_at_urgent_mark(socket));
+    }
+    let is_inline = net::sockopt::socket_oobinline(socket)?;
+    net::sockopt::set_socket_oobinline(socket, true)?;
+    let total_length = get_unread_length(socket);
+    net::sockopt::set_socket_oobinline(socket, is_inline)?;
+    // Bytes may have arrived in between.
+    Ok(total_length? > get_unread_length(socket)?)
 }
 
 struct RepairMode<'a> {
@@ -206,6 +227,31 @@ pub fn overfill_send_queue(socket: &OwnedFd, bytes: &mut Vec<u8>) -> Result<()> 
     set_option(socket, SOL_TCP, libc::TCP_NOTSENT_LOWAT, &unsent_limit)?;
     // The kernel doubles the value.
     set_option(socket, SOL_SOCKET, libc::SO_SNDBUF, &(buffer_bytes / 2))?;
+    Ok(set_option(socket, SOL_SOCKET, SO_BUF_LOCK, &buffer_locks)?)
+}
+
+/// Puts `bytes` into the receive queue of the new connection `socket`, without a packet.
+pub fn fill_receive_queue(socket: &OwnedFd, bytes: &[u8]) -> Result<()> {
+    let buffer_bytes: i32 = get_option(socket, SOL_SOCKET, libc::SO_RCVBUF)?;
+    let buffer_locks: i32 = get_option(socket, SOL_SOCKET, SO_BUF_LOCK)?;
+    let low_water_mark: i32 = get_option(socket, SOL_SOCKET, libc::SO_RCVLOWAT)?;
+    set_option(socket, SOL_SOCKET, libc::SO_RCVBUF, &i32::MAX)?;
+    // This grows an unlocked buffer beyond `net.core.rmem_max`, as the source's tuning may have.
+    set_option(socket, SOL_SOCKET, SO_BUF_LOCK, &0)?;
+    set_option(socket, SOL_SOCKET, libc::SO_RCVLOWAT, &i32::MAX)?;
+    set_option(socket, SOL_SOCKET, libc::SO_RCVLOWAT, &low_water_mark)?;
+    let (repair, mut rest) = (RepairMode::enter(socket, tcp::RECEIVE_QUEUE)?, bytes);
+    while !rest.is_empty() {
+        let length = net::send(socket, rest, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+            .context("the unread input of a connection does not fit its buffer")?;
+        rest = &rest[length..];
+    }
+    tcp::set_initial_window(socket, bytes.len() as u32)?;
+    drop(repair);
+    if buffer_locks & RECEIVE_BUFFER_LOCK != 0 {
+        // The kernel doubles the value.
+        set_option(socket, SOL_SOCKET, libc::SO_RCVBUF, &(buffer_bytes / 2))?;
+    }
     Ok(set_option(socket, SOL_SOCKET, SO_BUF_LOCK, &buffer_locks)?)
 }
 

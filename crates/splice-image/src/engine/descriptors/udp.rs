@@ -4,7 +4,7 @@ use std::io::IoSliceMut;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use libc::{SOL_IP, SOL_IPV6, SOL_SOCKET};
 use nix::errno::Errno;
 use nix::sys::socket::{
@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::options::{OptionValue, apply_options};
 use super::tcp::{bind_unless_unbound, create_ip_socket, read_addresses};
-use crate::engine::sys::descriptor::{get_option, poll_descriptor, set_option};
+use crate::engine::sys::descriptor::{
+    get_option, get_unacknowledged_length, poll_descriptor, set_option,
+};
 use crate::{Cause, ConnectionKey, RELAY_MARK, SocketFactory};
 
 /// No datagram of a UDP socket, or of a Unix socket with the default limits, is longer.
@@ -42,10 +44,17 @@ pub struct Datagram {
 pub fn scan_socket(socket: &OwnedFd, create_socket: &SocketFactory) -> Result<UdpSocket> {
     let (local, remote) = read_addresses(socket)?;
     let events = poll_descriptor(socket, PollFlags::IN | PollFlags::RDHUP);
-    if events.intersects(PollFlags::ERR | PollFlags::RDHUP) {
-        bail!(Cause::Descriptor(
-            "a UDP socket that is shut down, or has an error that it has not read".into()
-        ));
+    ensure!(
+        !events.contains(PollFlags::RDHUP),
+        Cause::Descriptor("a UDP socket that is shut down".into())
+    );
+    ensure!(
+        get_unacknowledged_length(socket)? == 0,
+        Cause::Descriptor("a UDP socket with an unfinished datagram (MSG_MORE)".into())
+    );
+    // An unread error does not move, as if its ICMP message had been lost. A peek would fail with it.
+    if events.contains(PollFlags::ERR | PollFlags::IN) {
+        let _ = net::sockopt::socket_error(socket)?;
     }
     let mut scanned = UdpSocket { local, remote, datagrams: Vec::new() };
     if events.contains(PollFlags::IN) {
@@ -64,12 +73,17 @@ pub fn scan_socket(socket: &OwnedFd, create_socket: &SocketFactory) -> Result<Ud
     Ok(scanned)
 }
 
-/// Also works for a Unix socket that keeps message boundaries.
+/// Also works for a Unix socket that keeps message boundaries, and has `SO_PASSCRED`.
 pub fn peek_datagrams(socket: &OwnedFd) -> Result<Vec<Datagram>> {
     set_option(socket, SOL_SOCKET, libc::SO_PEEK_OFF, &0)?;
     let result = receive_datagrams(socket, MsgFlags::MSG_PEEK).collect();
     set_option(socket, SOL_SOCKET, libc::SO_PEEK_OFF, &-1)?;
     result
+}
+
+/// Returns the head of the queue, also if an earlier peek has returned it.
+pub fn peek_first_datagram(socket: &OwnedFd) -> Result<Option<Datagram>> {
+    receive_datagrams(socket, MsgFlags::MSG_PEEK).next().transpose()
 }
 
 fn receive_datagrams(socket: &OwnedFd, flags: MsgFlags) -> impl Iterator<Item = Result<Datagram>> {
@@ -93,11 +107,12 @@ fn receive_datagram(
         Err(Errno::EAGAIN) => return Ok(None),
         result => result.context("read a datagram")?,
     };
-    // A sequenced-packet socket returns empty messages without end after its shutdown.
-    if message.bytes == 0 && poll_descriptor(socket, PollFlags::RDHUP).contains(PollFlags::RDHUP) {
+    // A sequenced-packet socket returns empty results without end after its shutdown. With
+    // `SO_PASSCRED`, only a real message has control data.
+    if message.bytes == 0 && message.cmsgs()?.next().is_none() && is_unix_socket(socket) {
         return Ok(None);
     }
-    anyhow::ensure!(
+    ensure!(
         !message.flags.contains(MsgFlags::MSG_TRUNC),
         "a datagram exceeds {MAX_DATAGRAM_BYTES} bytes"
     );
@@ -126,12 +141,20 @@ fn receive_datagram(
     Ok(Some(Datagram { source, destination, payload: buffer[..length].to_vec() }))
 }
 
+fn is_unix_socket(socket: &OwnedFd) -> bool {
+    net::sockopt::socket_domain(socket) == Ok(net::AddressFamily::UNIX)
+}
+
 impl UdpSocket {
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local
+    }
+
     /// A peek with an offset skips an empty datagram that an earlier peek has returned, so the next
     /// scan would miss it. A queue that has one is therefore read, and filled with fresh copies.
     fn read_queue(&mut self, socket: &OwnedFd, create_socket: &SocketFactory) -> Result<()> {
         // The program's own peeks can have hidden only the first.
-        let first = receive_datagrams(socket, MsgFlags::MSG_PEEK).next().transpose()?;
+        let first = peek_first_datagram(socket)?;
         self.datagrams = peek_datagrams(socket)?;
         if first.iter().chain(&self.datagrams).all(|datagram| !datagram.payload.is_empty()) {
             return Ok(());
@@ -157,26 +180,50 @@ impl UdpSocket {
 
     /// Sends the queued datagrams again. All sockets must exist, since several may share a port.
     pub fn refill_queue(&self, create_socket: &SocketFactory) -> Result<()> {
-        let mut senders: [Option<OwnedFd>; 2] = [None, None];
+        let mut sender = DatagramSender::new(create_socket);
         for datagram in &self.datagrams {
-            let addresses = datagram
-                .destination
-                .zip(datagram.source)
+            let (source, destination) = datagram
+                .source
+                .zip(datagram.destination)
                 .context("a datagram lacks its addresses")?;
-            let ConnectionKey { program: destination, relay: source } =
-                ConnectionKey::new(addresses.0, addresses.1);
-            let sender = match &mut senders[usize::from(source.is_ipv6())] {
-                Some(sender) => sender,
-                empty => empty.insert(create_raw_socket(create_socket, source)?),
-            };
-            let length = (HEADER_LENGTH + datagram.payload.len()) as u16;
-            let header = [source.port(), destination.port(), length, 0].map(u16::to_be_bytes);
-            let strip_port = |ip: IpAddr| SocketAddr::new(ip, 0);
-            net::bind(&*sender, &strip_port(source.ip()))?;
-            let packet = [header.as_flattened(), &datagram.payload].concat();
-            net::sendto(&*sender, &packet, SendFlags::DONTWAIT, &strip_port(destination.ip()))
+            sender
+                .send(source, destination, &datagram.payload)
                 .context("refill a UDP socket's queue")?;
         }
+        Ok(())
+    }
+}
+
+/// Sends datagrams from any address to the program's sockets.
+pub struct DatagramSender<'a> {
+    create_socket: &'a SocketFactory,
+    /// For IPv4 and IPv6.
+    sockets: [Option<OwnedFd>; 2],
+}
+
+impl<'a> DatagramSender<'a> {
+    pub fn new(create_socket: &'a SocketFactory) -> Self {
+        Self { create_socket, sockets: [None, None] }
+    }
+
+    pub fn send(
+        &mut self,
+        source: SocketAddr,
+        destination: SocketAddr,
+        payload: &[u8],
+    ) -> Result<()> {
+        let ConnectionKey { program: destination, relay: source } =
+            ConnectionKey::new(destination, source);
+        let socket = match &mut self.sockets[usize::from(source.is_ipv6())] {
+            Some(socket) => socket,
+            empty => empty.insert(create_raw_socket(self.create_socket, source)?),
+        };
+        let length = (HEADER_LENGTH + payload.len()) as u16;
+        let header = [source.port(), destination.port(), length, 0].map(u16::to_be_bytes);
+        let strip_port = |ip: IpAddr| SocketAddr::new(ip, 0);
+        net::bind(&*socket, &strip_port(source.ip()))?;
+        let packet = [header.as_flattened(), payload].concat();
+        net::sendto(&*socket, &packet, SendFlags::DONTWAIT, &strip_port(destination.ip()))?;
         Ok(())
     }
 }

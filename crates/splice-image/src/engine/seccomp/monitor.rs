@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use nix::sys::ptrace;
 use nix::unistd::Pid;
@@ -12,18 +12,24 @@ use syscalls::Sysno;
 use super::cross_mount::{is_linking_call, repeat_on_host};
 use super::filter::AUDIT_ARCH_X86_64;
 use super::observations::Observations;
-use super::writes::{CWD, CallDecoder, is_writing_call, record_writing_call};
+use super::writes::{CWD, CallDecoder, WRITE_FLAGS, is_writing_call, record_writing_call};
 use crate::engine::descriptors::inotify::WatchedPaths;
+use crate::engine::descriptors::support::get_socket_protocol;
+use crate::engine::descriptors::udp_groups::{GroupScope, UdpGroups};
 use crate::engine::files::WriterTracker;
 use crate::engine::identities::{IDENTITY_CALLS, IdentityTable, translate_result};
 use crate::engine::program::Launch;
+use crate::engine::start_times::StartTimeTranslator;
 use crate::engine::sys::ptrace::{
     Registers, deliver_signal, get_registers, get_reported_call, listen_for_continuation,
     set_registers,
 };
+use crate::engine::threads::call_files::CallFiles;
 use crate::engine::threads::continuation::{Continuations, is_signal_ignored};
-use crate::engine::threads::interrupted::{InterruptedCall, repeat_interrupted_call};
-use crate::engine::threads::remainder::may_have_remainder;
+use crate::engine::threads::interrupted::{
+    InterruptedCall, is_interruption, repeat_interrupted_call,
+};
+use crate::engine::threads::remainder::is_transfer_call;
 use crate::engine::tracer::Stop;
 
 #[derive(Default)]
@@ -33,6 +39,9 @@ pub struct Monitor {
     pub watched_paths: Mutex<WatchedPaths>,
     pub writers: WriterTracker,
     pub continuations: Mutex<Continuations>,
+    pub call_files: Arc<CallFiles>,
+    pub udp_groups: Arc<UdpGroups>,
+    pub start_times: Mutex<StartTimeTranslator>,
     /// It is set before a restored program runs.
     pub identities: OnceLock<IdentityTable>,
     /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
@@ -45,6 +54,9 @@ impl Monitor {
     /// Lets the thread `tid` continue as it would without a tracer.
     pub fn handle_stop(&self, tid: i32, stop: Stop) {
         self.stopped_tids.lock().remove(&tid);
+        if matches!(stop, Stop::Event { event, .. } if event != libc::PTRACE_EVENT_STOP) {
+            self.call_files.forget_call(tid);
+        }
         // A request fails only if the thread has been killed.
         let _ = match stop {
             Stop::Exited => {
@@ -64,20 +76,40 @@ impl Monitor {
                 deliver_signal(tid, 0)
             }
             Stop::Event { event: libc::PTRACE_EVENT_CLONE, .. } => {
-                self.continuations.lock().mark_threaded(tid);
+                self.call_files.mark_threaded(tid);
                 deliver_signal(tid, 0)
             }
             Stop::Event { .. } => deliver_signal(tid, 0),
         };
     }
 
-    /// Resumes a thread that has stopped without a signal for the program, and has `registers`.
+    /// Resumes a thread that a move has stopped or restored, and that has `registers`.
     pub fn resume_thread(&self, tid: i32, registers: Registers) -> io::Result<()> {
+        self.continuations.lock().watch_sleep(tid, &registers);
+        self.continue_call(tid, registers)
+    }
+
+    /// Call it after UDP sockets with `SO_REUSEPORT` have been bound.
+    pub fn add_udp_group_members(&self) -> anyhow::Result<()> {
+        let Some(launch) = self.launch.get() else { return Ok(()) };
+        let options = launch.write_log.get_options().clone();
+        self.udp_groups.add_members(GroupScope { options, root_host_pid: launch.root.host_pid })
+    }
+
+    fn continue_call(&self, tid: i32, registers: Registers) -> io::Result<()> {
         // The program's own filter could forbid the calls that complete a transfer.
         if self.observations.lock().has_own_filter {
             return self.continuations.lock().end_call(tid, 0);
         }
         self.continuations.lock().resume_thread(tid, registers)
+    }
+
+    /// Resumes a thread that has stopped without a signal for the program.
+    fn check_and_resume(&self, tid: i32, mut registers: Registers) -> io::Result<()> {
+        if self.continuations.lock().end_unsafe_transfer(tid, &mut registers, &self.call_files) {
+            set_registers(tid, registers)?;
+        }
+        self.continue_call(tid, registers)
     }
 
     pub fn is_stopped_by_signal(&self, host_pid: i32) -> bool {
@@ -91,6 +123,8 @@ impl Monitor {
     fn remove_thread(&self, tid: i32) {
         self.take_signaled_call(tid);
         self.continuations.lock().remove_thread(tid);
+        self.continuations.lock().observed_tids.remove(&tid);
+        self.call_files.remove_thread(tid);
     }
 
     /// Returns the program's registers at a stop in the kernel's signal handling. A call that has
@@ -109,9 +143,13 @@ impl Monitor {
     /// The kernel discards no signal of a traced thread, so an ignored one interrupts calls too.
     fn forward_signal(&self, tid: i32, signal: i32) -> io::Result<()> {
         let registers = self.prepare_restart(tid)?;
-        if may_have_remainder(&registers) && is_signal_ignored(tid, signal) {
-            return self.resume_thread(tid, registers);
+        let may_continue = registers.rax > 0 || is_interruption(registers.rax);
+        let is_sleeping = self.continuations.lock().is_sleeping(tid);
+        let may_continue = may_continue && is_transfer_call(registers.orig_rax) || is_sleeping;
+        if may_continue && is_signal_ignored(tid, signal) {
+            return self.check_and_resume(tid, registers);
         }
+        self.call_files.forget_call(tid);
         self.continuations.lock().end_call(tid, signal)
     }
 
@@ -119,7 +157,7 @@ impl Monitor {
     fn end_stop(&self, tid: i32, signal: i32) -> io::Result<()> {
         let registers = self.prepare_restart(tid)?;
         if signal == libc::SIGTRAP {
-            return self.resume_thread(tid, registers);
+            return self.check_and_resume(tid, registers);
         }
         self.stopped_tids.lock().insert(tid);
         listen_for_continuation(tid)
@@ -132,9 +170,27 @@ impl Monitor {
         if call == Some(Sysno::clone) && data.args[0] & libc::CLONE_FILES as u64 != 0 {
             self.continuations.lock().has_shared_table = true;
         }
+        let open_arguments = match call {
+            Some(Sysno::open) => Some((data.args[0], data.args[1] as i32)),
+            Some(Sysno::openat) => Some((data.args[1], data.args[2] as i32)),
+            _ => None,
+        };
+        // Only the filter for start times reports such a call.
+        if let Some((path_address, flags)) = open_arguments
+            && flags & (WRITE_FLAGS | libc::O_DIRECT) == 0
+        {
+            let mut continuations = self.continuations.lock();
+            if self.start_times.lock().start_open(tid, path_address) {
+                continuations.observed_tids.insert(tid);
+            }
+            return continuations.deliver_signal(tid, 0);
+        }
         match (call, self.launch.get()) {
             (Some(call), _) if IDENTITY_CALLS.contains(&call) => {}
             (Some(Sysno::mmap), _) => self.writers.record_mapping(tid, data.args[4] as i32),
+            (Some(Sysno::dup2 | Sysno::dup3), _) => {
+                self.call_files.record_replacement(tid, data.args[0] as i32, data.args[1] as i32)
+            }
             (Some(Sysno::inotify_add_watch), Some(launch)) => {
                 let decoder = CallDecoder { log: &launch.write_log, host_tid: tid as u32 };
                 let should_follow = data.args[2] as u32 & libc::IN_DONT_FOLLOW == 0;
@@ -148,10 +204,19 @@ impl Monitor {
             }
             _ => self.observations.lock().record_call(tid as u32, &data),
         }
-        if call.is_some_and(|call| is_linking_call(call) || IDENTITY_CALLS.contains(&call)) {
+        if call.is_some_and(|call| is_linking_call(call) || IDENTITY_CALLS.contains(&call))
+            || call == Some(Sysno::bind) && self.may_join_udp_group(tid, data.args[0])
+        {
             return Ok(ptrace::syscall(Pid::from_raw(tid), None)?);
         }
         deliver_signal(tid, 0)
+    }
+
+    fn may_join_udp_group(&self, tid: i32, fd: u64) -> bool {
+        let option = (libc::SOL_SOCKET, libc::SO_REUSEPORT);
+        self.observations.lock().features.socket_options.contains(&option)
+            && get_socket_protocol(&format!("/proc/{tid}/fd/{fd}"))
+                .is_some_and(|it| it.starts_with("UDP"))
     }
 
     /// Corrects the result of a call for which [`Self::start_call`] has requested a second stop.
@@ -173,6 +238,19 @@ impl Monitor {
             registers.rax = result.map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0);
             set_registers(tid, registers)?;
         }
-        deliver_signal(tid, 0)
+        if call == Some(Sysno::bind)
+            && registers.rax == 0
+            && let Err(error) = self.add_udp_group_members()
+        {
+            tracing::warn!("cannot update the groups of UDP sockets: {error:#}");
+        }
+        let mut continuations = self.continuations.lock();
+        if continuations.observed_tids.contains(&tid) {
+            if !self.start_times.lock().handle_call_stop(tid, &mut registers) {
+                continuations.observed_tids.remove(&tid);
+            }
+            set_registers(tid, registers)?;
+        }
+        continuations.deliver_signal(tid, 0)
     }
 }

@@ -34,9 +34,10 @@ pub struct CallRules {
 
 #[rustfmt::skip]
 pub const ALLOWED_CALLS: &[Sysno] = &[
-    // Descriptors. The scan refuses the kinds that cannot move.
+    // Descriptors. The scan refuses the kinds that cannot move. `dup2` and `dup3` are reported,
+    // because another thread may be blocked on the descriptor that they replace.
     read, write, readv, writev, pread64, pwrite64, preadv, pwritev, preadv2, pwritev2, lseek, close,
-    close_range, dup, dup2, dup3, pipe, pipe2, sendfile, splice, tee, vmsplice, copy_file_range,
+    close_range, dup, pipe, pipe2, sendfile, splice, tee, vmsplice, copy_file_range,
     poll, ppoll, select, pselect6, epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait,
     epoll_pwait2, eventfd, eventfd2, signalfd, signalfd4, timerfd_create, timerfd_settime,
     timerfd_gettime, inotify_init, inotify_init1,  inotify_rm_watch,

@@ -1,5 +1,6 @@
 //! Queries and settings of descriptors, by their raw numbers.
 
+use std::cmp::Ordering;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
@@ -62,6 +63,20 @@ pub fn set_option<T: IntoBytes + Immutable + ?Sized>(
     .map(drop)
 }
 
+/// Sets the socket option `name`, whose value is a classic BPF program.
+pub fn set_filter_option(fd: &OwnedFd, name: i32, filter: &[libc::sock_filter]) -> io::Result<()> {
+    // `struct sock_fprog`, whose instructions the kernel only reads.
+    set_option(fd, libc::SOL_SOCKET, name, &[filter.len(), filter.as_ptr().expose_provenance()])
+}
+
+/// Returns whether the next byte to read from the socket `fd` is at the mark of urgent data.
+pub fn is_at_urgent_mark(fd: &OwnedFd) -> bool {
+    const SIOCATMARK: u64 = 0x8905;
+    let mut result = 0i32;
+    // SAFETY: the request writes one `int`.
+    unsafe { libc::ioctl(fd.as_raw_fd(), SIOCATMARK as _, &raw mut result) == 0 && result != 0 }
+}
+
 /// Unlike `getpeername`, this also works for an IP socket whose connection has ended.
 pub fn get_peer_address(fd: &impl AsRawFd, is_ipv6: bool) -> io::Result<SockAddr> {
     // `SO_PEERNAME` rejects a buffer that is longer than the address.
@@ -111,13 +126,23 @@ pub fn set_signal_owner(fd: &OwnedFd, owner: [i32; 2], signal: i32) -> io::Resul
     }
 }
 
-/// Whether two pairs of a pid and a descriptor refer to one open file description.
-pub fn is_same_description(left: (i32, RawFd), right: (i32, RawFd)) -> io::Result<bool> {
+/// Orders the open file descriptions of two pairs of a pid and a descriptor.
+pub fn compare_descriptions(left: (i32, RawFd), right: (i32, RawFd)) -> io::Result<Ordering> {
     // SAFETY: the comparison takes no pointer.
     let order = unsafe {
         libc::syscall(libc::SYS_kcmp, left.0, right.0, KCMP_FILE, left.1 as u64, right.1 as u64)
     };
-    check_result(order).map(|order| order == 0)
+    match check_result(order)? {
+        0 => Ok(Ordering::Equal),
+        1 => Ok(Ordering::Less),
+        2 => Ok(Ordering::Greater),
+        order => Err(io::Error::other(format!("kcmp returned {order}, which is no order"))),
+    }
+}
+
+/// Whether two pairs of a pid and a descriptor refer to one open file description.
+pub fn is_same_description(left: (i32, RawFd), right: (i32, RawFd)) -> io::Result<bool> {
+    compare_descriptions(left, right).map(Ordering::is_eq)
 }
 
 /// Whether the first entry for `fd` in the epoll instance `epoll_fd` is for what `fd` is now.
@@ -156,4 +181,18 @@ pub fn set_next_watch_descriptor(fd: &OwnedFd, descriptor: i32) -> io::Result<()
         libc::ioctl(fd.as_raw_fd(), INOTIFY_IOC_SETNEXTWD as _, descriptor as u64)
     })
     .map(drop)
+}
+
+/// Runs `function` on a thread whose own descriptor table has only the standard streams, or on the
+/// calling one if no thread can start. `function` must neither use nor return another descriptor.
+pub fn run_with_empty_table<T: Send>(mut function: impl FnMut() -> T + Send) -> T {
+    let result = std::thread::scope(|scope| {
+        let worker = std::thread::Builder::new().spawn_scoped(scope, || {
+            // SAFETY: this leaves the other threads' table unchanged, and the thread owns no descriptor.
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+            function()
+        });
+        worker.ok().map(|worker| worker.join().unwrap_or_else(|it| std::panic::resume_unwind(it)))
+    });
+    result.unwrap_or_else(function)
 }

@@ -162,6 +162,13 @@ pub fn deliver_signal(tid: i32, signal: i32) -> io::Result<()> {
     check_result(unsafe { libc::ptrace(libc::PTRACE_CONT, tid, 0usize, signal as usize) }).map(drop)
 }
 
+/// Like [`deliver_signal`], but `tid` stops at the next entry or exit of a system call.
+pub fn step_to_next_call(tid: i32, signal: i32) -> io::Result<()> {
+    // SAFETY: the request takes no pointer.
+    check_result(unsafe { libc::ptrace(libc::PTRACE_SYSCALL, tid, 0usize, signal as usize) })
+        .map(drop)
+}
+
 /// Leaves `tid` in its group stop, which `SIGCONT` can then end.
 pub fn listen_for_continuation(tid: i32) -> io::Result<()> {
     // SAFETY: the request takes no pointer.
@@ -194,11 +201,26 @@ pub fn get_robust_list(tid: i32) -> io::Result<[u64; 2]> {
     check_result(result).map(|_| [address, length])
 }
 
-/// Returns the id and the status of a tracee of the calling thread that has stopped or exited.
-pub fn wait_for_tracee(should_block: bool) -> io::Result<Option<(i32, i32)>> {
-    let flags = libc::__WALL | libc::__WNOTHREAD | if should_block { 0 } else { libc::WNOHANG };
-    let mut status = 0;
+/// Returns the id of a tracee of the calling thread that has a status, and whether it has exited.
+/// Without `tid`, the kernel visits all tracees.
+pub fn peek_tracee(tid: Option<i32>, should_block: bool) -> io::Result<Option<(i32, bool)>> {
+    let flags = libc::__WALL | libc::__WNOTHREAD | libc::WEXITED | libc::WNOWAIT;
+    let flags = flags | if should_block { 0 } else { libc::WNOHANG };
+    let (kind, tid) = tid.map_or((libc::P_ALL, 0), |tid| (libc::P_PID, tid));
+    let mut info = SignalInfo::default();
+    // SAFETY: `info` has room for one `siginfo_t`.
+    check_result(unsafe { libc::syscall(libc::SYS_waitid, kind, tid, &raw mut info, flags, 0) })?;
+    let [_, _, code, _, tid, ..] = info.map(|word| word as i32);
+    Ok((tid != 0).then_some((tid, code != libc::CLD_TRAPPED)))
+}
+
+/// Returns the status of the tracee `tid` if it has stopped or exited.
+pub fn take_status(tid: i32) -> io::Result<Option<i32>> {
+    let (flags, mut status) = (libc::__WALL | libc::__WNOTHREAD | libc::WNOHANG, 0);
     // SAFETY: the kernel writes one `int` to `status`.
-    let tid = check_result(unsafe { libc::waitpid(-1, &raw mut status, flags) })?;
-    Ok((tid != 0).then_some((tid as i32, status)))
+    match check_result(unsafe { libc::waitpid(tid, &raw mut status, flags) }) {
+        // An `execve` has changed the thread's id.
+        Err(error) if error.raw_os_error() == Some(libc::ECHILD) => Ok(None),
+        result => Ok((result? != 0).then_some(status)),
+    }
 }

@@ -5,10 +5,11 @@
 //! So a signal handler and an image see an ordinary short count.
 //!
 //! A stop leaves only the number of the call's descriptor, which another thread may have closed and
-//! reused. So only a process's sole thread continues a partial transfer. In the others it ends with
-//! its count, as after `SIGSTOP`. See `journal/image-blocking-calls.md`.
+//! reused. Such a call ends instead, if [`call_files`](super::call_files) detects that.
+//! See `journal/image-blocking-calls.md`.
 
 use std::io;
+use std::os::fd::RawFd;
 
 use nix::sys::ptrace;
 use nix::unistd::Pid;
@@ -17,13 +18,20 @@ use rustix::time::ClockId;
 use syscalls::Sysno;
 use zerocopy::IntoBytes;
 
-use super::interrupted::{ERESTARTNOHAND, INSTRUCTION_LENGTH, is_interruption};
+use super::blocked::BlockedCall;
+use super::call_files::{CallFiles, has_changed_file, read_file_identity, read_host_pid};
+use super::interrupted::{
+    ERESTART_RESTARTBLOCK, ERESTARTNOHAND, INSTRUCTION_LENGTH, is_interruption,
+};
 use super::remainder::{
     Remainder, SocketWait, find_remainder, is_partial_transfer, may_have_remainder,
 };
 use crate::engine::batch::words;
+use crate::engine::identities::FileIdentity;
 use crate::engine::process::{Fields, Process, ThreadMemory};
-use crate::engine::sys::ptrace::{Registers, deliver_signal, get_registers, set_registers};
+use crate::engine::sys::ptrace::{
+    Registers, deliver_signal, get_registers, set_registers, step_to_next_call,
+};
 use crate::engine::sys::read_clock_ns;
 
 /// `struct pollfd`: the two halves of the descriptor, the events and the returned events.
@@ -35,8 +43,13 @@ pub struct Continuations {
     steps: FxHashMap<i32, Step>,
     /// When the socket's timeout ends, in the host's monotonic clock. It outlasts a step.
     deadlines_ns: FxHashMap<i32, i64>,
-    /// The threads that have had a sibling, which may have exited since. It has every such leader.
-    threaded_tids: FxHashSet<i32>,
+    /// The descriptor of each continued call, and its file at the first interruption.
+    files: FxHashMap<i32, (RawFd, FileIdentity)>,
+    /// The threads in a sleep whose deadline a move has recorded. They stop when it returns, because
+    /// the next one may have the same registers.
+    sleeping_tids: FxHashSet<i32>,
+    /// The threads that stop at each call for the monitor.
+    pub observed_tids: FxHashSet<i32>,
     /// Whether any two processes have shared a descriptor table.
     pub has_shared_table: bool,
 }
@@ -55,6 +68,9 @@ struct Step {
 impl Continuations {
     /// Resumes `tid` from a stop in the kernel's signal handling, at which it has `registers`.
     pub fn resume_thread(&mut self, tid: i32, registers: Registers) -> io::Result<()> {
+        if self.is_sleeping(tid) {
+            return step_to_next_call(tid, 0);
+        }
         match may_have_remainder(&registers).then(|| read_host_pid(tid)).flatten() {
             Some(host_pid) => self.continue_call(tid, host_pid, registers),
             None => self.end_call(tid, 0),
@@ -63,33 +79,62 @@ impl Continuations {
 
     /// Resumes `tid` with the result that it has, and delivers `signal`.
     pub fn end_call(&mut self, tid: i32, signal: i32) -> io::Result<()> {
-        self.steps.remove(&tid);
-        self.deadlines_ns.remove(&tid);
-        deliver_signal(tid, signal)
+        self.remove_thread(tid);
+        self.deliver_signal(tid, signal)
+    }
+
+    pub fn deliver_signal(&self, tid: i32, signal: i32) -> io::Result<()> {
+        match self.observed_tids.contains(&tid) {
+            true => step_to_next_call(tid, signal),
+            false => deliver_signal(tid, signal),
+        }
+    }
+
+    /// Call it before a move resumes `tid` with `registers`.
+    pub fn watch_sleep(&mut self, tid: i32, registers: &Registers) {
+        match registers.rax == ERESTART_RESTARTBLOCK && registers.orig_rax >= 0 {
+            true => self.sleeping_tids.insert(tid),
+            false => self.sleeping_tids.remove(&tid),
+        };
+    }
+
+    /// Returns whether `tid` is still in the sleep with which a move has resumed it.
+    pub fn is_sleeping(&self, tid: i32) -> bool {
+        self.sleeping_tids.contains(&tid)
     }
 
     pub fn remove_thread(&mut self, tid: i32) {
         self.steps.remove(&tid);
         self.deadlines_ns.remove(&tid);
-        self.threaded_tids.remove(&tid);
+        self.files.remove(&tid);
+        self.sleeping_tids.remove(&tid);
     }
 
-    /// Records that `tid` has another thread in its process.
-    pub fn mark_threaded(&mut self, tid: i32) {
-        self.threaded_tids.insert(tid);
-    }
-
-    /// Clears the call's number if it may not continue, which the target of a move could not tell.
-    pub fn end_unsafe_transfer(&self, tid: i32, registers: &mut Registers) {
-        if is_partial_transfer(registers)
-            && read_host_pid(tid).is_none_or(|host_pid| self.shares_descriptors(tid, host_pid))
-        {
-            registers.orig_rax = -1;
+    /// Ends the interrupted transfer in `registers` if its descriptor may refer to another file,
+    /// which the target of a move could not tell. Returns whether `registers` have changed.
+    pub fn end_unsafe_transfer(
+        &self,
+        tid: i32,
+        registers: &mut Registers,
+        call_files: &CallFiles,
+    ) -> bool {
+        let is_partial = is_partial_transfer(registers);
+        let is_unsafe = match self.files.contains_key(&tid) {
+            _ if !is_partial && !is_interruption(registers.rax) => false,
+            _ if is_partial && self.has_shared_table => true,
+            true => self.has_lost_file(tid),
+            false => call_files.has_lost_file(tid, registers),
+        };
+        call_files.forget_call(tid);
+        if is_unsafe {
+            fail_transfer(registers);
         }
+        is_unsafe
     }
 
-    fn shares_descriptors(&self, tid: i32, host_pid: i32) -> bool {
-        tid != host_pid || self.has_shared_table || self.threaded_tids.contains(&tid)
+    /// Returns whether another thread has closed or replaced the descriptor of a continued call.
+    fn has_lost_file(&self, tid: i32) -> bool {
+        self.files.get(&tid).is_some_and(|(fd, identity)| has_changed_file(tid, *fd, *identity))
     }
 
     /// Undoes a step that has not begun. Call it first at each stop in the kernel's signal handling.
@@ -109,6 +154,14 @@ impl Continuations {
 
     /// Handles the entry or the exit of a call. Returns `None` if that is not a step.
     pub fn handle_call_stop(&mut self, tid: i32) -> Option<io::Result<()>> {
+        if self.is_sleeping(tid) {
+            return Some(get_registers(tid).and_then(|registers| {
+                match [ERESTART_RESTARTBLOCK, -i64::from(libc::ENOSYS)].contains(&registers.rax) {
+                    true => step_to_next_call(tid, 0),
+                    false => self.end_call(tid, 0),
+                }
+            }));
+        }
         if !std::mem::replace(&mut self.steps.get_mut(&tid)?.has_entered, true) {
             return Some(ptrace::syscall(Pid::from_raw(tid), None).map_err(Into::into));
         }
@@ -122,13 +175,19 @@ impl Continuations {
     }
 
     fn continue_call(&mut self, tid: i32, host_pid: i32, registers: Registers) -> io::Result<()> {
-        if is_partial_transfer(&registers) && self.shares_descriptors(tid, host_pid) {
-            return self.return_final_result(tid, registers);
+        if self.has_lost_file(tid) {
+            return self.return_file_loss(tid, registers);
         }
         let process = Process::open(host_pid).ok();
         let Some(remainder) = process.and_then(|it| find_remainder(&it, tid, &registers)) else {
             return self.return_result(tid, registers);
         };
+        let fd = remainder.wait.map(|wait| wait.fd);
+        if let Some(fd) = fd.or(BlockedCall::from_registers(&registers).get_descriptor())
+            && let Ok(identity) = read_file_identity(tid, fd)
+        {
+            self.files.entry(tid).or_insert((fd, identity));
+        }
         let mut step =
             Step { registers, host_pid, remainder, stack_content: None, has_entered: false };
         match remainder.wait.map(|wait| self.prepare_wait(tid, &mut step, wait)) {
@@ -185,7 +244,7 @@ impl Continuations {
         let is_output = entry[2] as i16 == libc::POLLOUT;
         let failure_events = libc::POLLERR | if is_output { libc::POLLHUP } else { 0 };
         match result {
-            _ if step.has_lost_socket() => self.return_interruption(tid, registers),
+            _ if self.has_lost_file(tid) => self.return_file_loss(tid, registers),
             0 if self.has_expired(tid) => self.return_timeout(tid, &step),
             _ if result == 0 || is_interruption(result) => {
                 self.continue_call(tid, step.host_pid, registers)
@@ -204,8 +263,8 @@ impl Continuations {
         let Step { mut registers, remainder, host_pid, .. } = step;
         let is_spurious_wakeup =
             result == -i64::from(libc::EAGAIN) && remainder.wait.is_some() && registers.rax > 0;
-        if is_interruption(result) && step.has_lost_socket() {
-            return self.return_interruption(tid, registers);
+        if is_interruption(result) && self.has_lost_file(tid) {
+            return self.return_file_loss(tid, registers);
         }
         if is_interruption(result) || is_spurious_wakeup {
             return match self.has_expired(tid) {
@@ -241,12 +300,9 @@ impl Continuations {
         self.return_final_result(tid, registers)
     }
 
-    /// Returns what Linux does after `SIGSTOP`: the count so far, or else `EINTR`.
-    fn return_interruption(&mut self, tid: i32, mut registers: Registers) -> io::Result<()> {
-        if registers.rax < 0 {
-            registers.rax = -i64::from(libc::EINTR);
-        }
-        self.return_final_result(tid, registers)
+    fn return_file_loss(&mut self, tid: i32, mut registers: Registers) -> io::Result<()> {
+        fail_transfer(&mut registers);
+        self.return_result(tid, registers)
     }
 
     /// Clears the call's number, so that the stop of a pending signal finds no remainder. A failed
@@ -268,15 +324,6 @@ impl Continuations {
 }
 
 impl Step {
-    /// Returns whether another thread has closed or replaced the socket since the step's start.
-    fn has_lost_socket(&self) -> bool {
-        self.remainder.wait.is_some_and(|wait| {
-            let file = Process::open(self.host_pid).and_then(|it| it.duplicate_descriptor(wait.fd));
-            let status = file.ok().and_then(|file| rustix::fs::fstat(file).ok());
-            status.is_none_or(|it| (it.st_dev, it.st_ino) != wait.socket_identity)
-        })
-    }
-
     fn get_entry_address(&self) -> u64 {
         self.registers.rsp.wrapping_sub(size_of::<PollEntry>() as u64)
     }
@@ -288,8 +335,13 @@ impl Step {
     }
 }
 
-fn read_host_pid(tid: i32) -> Option<i32> {
-    Fields::read(format!("/proc/{tid}/status")).ok()?.parse("Tgid").ok()
+/// Ends a call whose descriptor is gone with its count so far, or else with `EBADF`. A program
+/// would repeat a call that fails with `EINTR`.
+fn fail_transfer(registers: &mut Registers) {
+    if registers.rax < 0 {
+        registers.rax = -i64::from(libc::EBADF);
+    }
+    registers.orig_rax = -1;
 }
 
 /// Returns whether the process of `tid` would discard `signal`, were it not traced.

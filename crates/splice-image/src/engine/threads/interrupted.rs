@@ -20,13 +20,13 @@ use super::remainder::is_transfer_call;
 use crate::engine::batch::{CONTROL_ADDRESS, CONTROL_END, SYSCALL_INSTRUCTION, Tracee};
 use crate::engine::stop::StoppedThread;
 use crate::engine::sys::ptrace::{Registers, get_registers, get_rseq_registration};
-use crate::engine::sys::{join_time, split_time};
+use crate::engine::sys::{NANOSECONDS_PER_SECOND, join_time, split_time};
 use crate::engine::tracer::Tracer;
 
 const ERESTARTSYS: i64 = -512;
 /// Restarts the call, unless a signal handler runs first.
 pub const ERESTARTNOHAND: i64 = -514;
-const ERESTART_RESTARTBLOCK: i64 = -516;
+pub const ERESTART_RESTARTBLOCK: i64 = -516;
 const RESTART_SYSCALL: i64 = libc::SYS_restart_syscall;
 pub const INSTRUCTION_LENGTH: u64 = SYSCALL_INSTRUCTION.len() as u64;
 const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
@@ -76,6 +76,37 @@ fn find_relative_timeout(number: i64, arguments: &[u64; 6]) -> Option<TimeoutArg
     }
 }
 
+/// Returns the call that the kernel has restarted without a ptrace stop, because another thread took
+/// the signal that woke this one. Only four calls use a restart block, and their arguments remain.
+fn infer_call(tracee: &Tracee, registers: &Registers) -> Option<i64> {
+    const MAX_CLOCK_ID: u64 = 15;
+    /// The default of `fs.nr_open`, and far below the address of any data.
+    const MAX_POLL_COUNT: u64 = 1 << 20;
+    let [first, second, third, fourth, ..] = registers.get_arguments();
+    let is_time = |address| {
+        let time = tracee.read_value::<[i64; 2]>(address);
+        time.is_ok_and(|[seconds, rest]| {
+            seconds >= 0 && (0..NANOSECONDS_PER_SECOND).contains(&rest)
+        })
+    };
+    let futex_command = second as i32 & libc::FUTEX_CMD_MASK;
+    let is_futex_wait = [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&futex_command);
+    let candidates = [
+        (libc::SYS_clock_nanosleep, first <= MAX_CLOCK_ID && second == 0 && is_time(third)),
+        (libc::SYS_nanosleep, is_time(first) && (second == 0 || is_time(second))),
+        (
+            libc::SYS_futex,
+            first > MAX_CLOCK_ID && second < MAX_POLL_COUNT && is_futex_wait && is_time(fourth),
+        ),
+        (libc::SYS_poll, second < MAX_POLL_COUNT && (third >> 32 == 0 || third as i64 == -1)),
+    ];
+    let numbers = Vec::from_iter(candidates.into_iter().filter(|it| it.1).map(|it| it.0));
+    // A `mov eax, NUMBER` before the instruction decides between several.
+    let code = tracee.read_value::<[u8; 5]>(registers.rip - INSTRUCTION_LENGTH - 5).ok()?;
+    let is_loaded = |number: &i64| code == [0xb8, *number as u8, 0, 0, 0];
+    numbers.iter().copied().find(|number| numbers.len() == 1 || is_loaded(number))
+}
+
 pub fn has_relative_timeout(number: i64, arguments: &[u64; 6]) -> bool {
     match find_relative_timeout(number, arguments) {
         Some(TimeoutArgument::Timespec(index, _)) => arguments[index] != 0,
@@ -123,11 +154,13 @@ pub fn repeat_interrupted_call(registers: &mut Registers) -> bool {
 impl InterruptedCalls {
     /// Records the call of a thread that has just stopped, and adjusts the registers to resume with.
     /// `signaled_call` is the last one that a signal has interrupted since the previous stop.
+    /// `is_same_sleep` says that the call of the previous stop has not returned.
     pub fn observe_thread(
         &mut self,
         tracee: &Tracee,
         thread: &mut StoppedThread,
         signaled_call: Option<InterruptedCall>,
+        is_same_sleep: bool,
         now_ns: i64,
     ) {
         let registers = &mut thread.registers;
@@ -145,7 +178,13 @@ impl InterruptedCalls {
         known = known.filter(|call| {
             registers.orig_rax == RESTART_SYSCALL && call.return_address == registers.rip
         });
-        let number = known.map_or(registers.orig_rax, |call| call.number);
+        let number = match known {
+            Some(call) => call.number,
+            None if registers.orig_rax == RESTART_SYSCALL => {
+                infer_call(tracee, registers).unwrap_or(RESTART_SYSCALL)
+            }
+            None => registers.orig_rax,
+        };
         repeat_interrupted_call(registers);
         if registers.rax != ERESTART_RESTARTBLOCK || number < 0 || number == RESTART_SYSCALL {
             return;
@@ -154,7 +193,7 @@ impl InterruptedCalls {
             Some(start_ns.saturating_add(join_time(tracee.read_value(address).ok()?)))
         };
         let start_ns = thread.sleep_start_ns.unwrap_or(now_ns);
-        let known_deadline = known.and_then(|call| call.deadline_ns);
+        let known_deadline = known.and_then(|call| call.deadline_ns).filter(|_| is_same_sleep);
         let deadline_ns = match find_relative_timeout(number, &arguments) {
             None => return (registers.orig_rax, registers.rax) = (number, ERESTARTNOHAND),
             Some(TimeoutArgument::Timespec(_, Some(index))) if arguments[index] != 0 => {

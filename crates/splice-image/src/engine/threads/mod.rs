@@ -1,5 +1,7 @@
 //! The kernel state of single threads.
 
+mod blocked;
+pub mod call_files;
 pub mod continuation;
 mod credentials;
 pub mod interrupted;

@@ -43,8 +43,6 @@ pub struct Remainder {
 #[derive(Clone, Copy)]
 pub struct SocketWait {
     pub fd: i32,
-    /// The device and the inode of the socket that `fd` refers to.
-    pub socket_identity: (u64, u64),
     pub events: i16,
     pub timeout: Option<Duration>,
     /// Whether the kernel applies `timeout` to the whole call, and not to each part.
@@ -77,6 +75,16 @@ pub fn is_transfer_call(number: i64) -> bool {
     Sysno::new(number as usize).and_then(classify_call).is_some()
 }
 
+pub fn is_input_call(number: i64) -> bool {
+    matches!(Sysno::new(number as usize).and_then(classify_call), Some((Direction::Input, _)))
+}
+
+/// Returns the descriptor on which the transfer `number` blocks.
+pub fn find_blocking_descriptor(number: i64, arguments: &[u64; 6]) -> Option<i32> {
+    let call = Sysno::new(number as usize).filter(|call| *call != getrandom)?;
+    classify_call(call).map(|(_, index)| arguments[index] as i32)
+}
+
 /// Is false for most stops, and needs no system call.
 pub fn may_have_remainder(registers: &Registers) -> bool {
     (registers.rax > 0 || registers.rax == ERESTARTNOHAND) && is_transfer_call(registers.orig_rax)
@@ -84,9 +92,9 @@ pub fn may_have_remainder(registers: &Registers) -> bool {
 
 /// Returns whether the call in `registers` has made progress on a descriptor.
 pub fn is_partial_transfer(registers: &Registers) -> bool {
-    registers.rax > 0
-        && registers.orig_rax != libc::SYS_getrandom
-        && is_transfer_call(registers.orig_rax)
+    let has_count =
+        ![libc::SYS_getrandom, libc::SYS_accept, libc::SYS_accept4].contains(&registers.orig_rax);
+    registers.rax > 0 && has_count && is_transfer_call(registers.orig_rax)
 }
 
 /// Returns `None` if the call in `registers` is complete, or if the kernel restarts it exactly.
@@ -121,7 +129,6 @@ struct Descriptor {
     file: File,
     kind: FileType,
     device: u64,
-    identity: (u64, u64),
 }
 
 impl Transfer<'_> {
@@ -258,8 +265,7 @@ impl Transfer<'_> {
         let fd = self.arguments[argument_index] as i32;
         let file = File::from(self.process.duplicate_descriptor(fd).ok()?);
         let metadata = file.metadata().ok()?;
-        let identity = (metadata.dev(), metadata.ino());
-        Some(Descriptor { fd, file, kind: metadata.file_type(), device: metadata.rdev(), identity })
+        Some(Descriptor { fd, file, kind: metadata.file_type(), device: metadata.rdev() })
     }
 
     fn open_blocking(&self, argument_index: usize) -> Option<Descriptor> {
@@ -306,14 +312,7 @@ impl Descriptor {
         let timeout_errno =
             if call == connect && !is_unix { libc::EINPROGRESS } else { libc::EAGAIN };
         let is_total_timeout = !has_parts;
-        Some(SocketWait {
-            fd: self.fd,
-            socket_identity: self.identity,
-            events,
-            timeout,
-            is_total_timeout,
-            timeout_errno,
-        })
+        Some(SocketWait { fd: self.fd, events, timeout, is_total_timeout, timeout_errno })
     }
 }
 

@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result};
 
+use super::blocked::BlockedCall;
 use super::interrupted::has_relative_timeout;
 use crate::ClockOffsets;
 use crate::engine::process::Fields;
@@ -25,13 +26,8 @@ impl SleepStart {
     /// Returns `None` unless the running thread is blocked in a call with a relative timeout.
     pub fn measure(host_tid: i32, clocks: ClockOffsets) -> Result<Option<Self>> {
         let read_file = |name| Fields::read(format!("/proc/{host_tid}/task/{host_tid}/{name}"));
-        let call = read_file("syscall")?.0;
-        let mut words = call.split_ascii_whitespace();
-        let Ok(number) = words.next().unwrap_or_default().parse() else { return Ok(None) };
-        let arguments = [(); 6].map(|()| {
-            u64::from_str_radix(words.next().map_or("", |word| &word[2..]), 16).unwrap_or(0)
-        });
-        if !has_relative_timeout(number, &arguments) {
+        let call = BlockedCall::read(host_tid);
+        if !call.is_some_and(|it| has_relative_timeout(it.number, &it.arguments)) {
             return Ok(None);
         }
         let (statistics, stat) = (read_file("sched")?, read_file("stat")?.split_stat());
@@ -39,7 +35,7 @@ impl SleepStart {
             read_cpu_clock_ns(*stat.get(PROCESSOR_FIELD).context("stat is too short")? as usize)?;
         let sleep_ns = now_on_cpu_ns - parse_last_run_ns(&statistics)?;
         // The same call must still block it, or the statistics may be those of another.
-        let is_valid = sleep_ns >= MIN_SLEEP_NS && read_file("syscall")?.0 == call;
+        let is_valid = sleep_ns >= MIN_SLEEP_NS && BlockedCall::read(host_tid) == call;
         let switch_count = statistics.parse(SWITCH_COUNT_KEY)?;
         Ok(is_valid.then(|| Self { time_ns: clocks.read_now_ns() - sleep_ns, switch_count }))
     }

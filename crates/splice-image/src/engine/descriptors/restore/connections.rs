@@ -2,25 +2,37 @@
 
 use std::os::fd::OwnedFd;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rustix::net::{self, Shutdown};
 
 use super::DescriptorRestorer;
-use crate::ConnectionQueues;
-use crate::engine::descriptors::tcp::reset_connection;
+use crate::engine::descriptors::tcp::{create_connected, reset_connection};
 use crate::engine::descriptors::tcp_queues::{
-    ConnectionState, duplicate_relay_socket, overfill_send_queue, refill_output,
+    ConnectionState, duplicate_relay_socket, fill_receive_queue, overfill_send_queue, refill_output,
 };
 use crate::engine::descriptors::{DescriptionId, Object, TcpPeer};
 use crate::engine::skeleton::Skeleton;
+use crate::{ConnectionKey, ConnectionQueues, SocketFactory};
 
 impl DescriptorRestorer {
     /// Refills the queues of connections, and returns what the relay has to keep.
     pub fn restore_connections(
-        &mut self,
+        &self,
         skeleton: &Skeleton,
-        mut states: Vec<ConnectionState>,
+        all_states: Vec<ConnectionState>,
+        create_socket: &SocketFactory,
     ) -> Result<Vec<ConnectionQueues>> {
+        let mut states = Vec::with_capacity(all_states.len());
+        for state in all_states {
+            match self.table.descriptions.get(&state.id).map(|it| &it.object) {
+                Some(Object::TcpConnection { local, remote, peer: TcpPeer::Closed }) => {
+                    let (socket, key) =
+                        (self.duplicate(skeleton, state.id)?, ConnectionKey::new(*local, *remote));
+                    restore_ended_connection(&socket, key, &state, create_socket)?
+                }
+                _ => states.push(state),
+            }
+        }
         for state in states.iter_mut().filter(|state| !state.input.is_empty()) {
             overfill_send_queue(&self.duplicate_peer(skeleton, state.id)?, &mut state.input)?;
             let is_relayed = self.relay_sockets.contains_key(&state.id);
@@ -38,9 +50,6 @@ impl DescriptorRestorer {
             }
             if state.has_shutdown() {
                 state.restore_shutdown(&self.duplicate(skeleton, state.id)?)?;
-            }
-            if let Some(peer) = self.closed_peers.remove(&state.id).filter(|_| state.has_error) {
-                reset_connection(&peer)?;
             }
             if state.input.is_empty() && std::mem::take(&mut state.is_input_finished) {
                 net::shutdown(self.duplicate_peer(skeleton, state.id)?, Shutdown::Write)?;
@@ -64,9 +73,26 @@ impl DescriptorRestorer {
             (Some(Object::TcpConnection { peer: TcpPeer::Program(peer_id), .. }), _) => {
                 self.duplicate(skeleton, *peer_id)
             }
-            _ => {
-                Ok(self.closed_peers.get(&id).context("a connection is undefined")?.try_clone()?)
-            }
+            _ => bail!("a connection is undefined"),
         }
     }
+}
+
+/// A peer exists only to send the FIN or the reset. Either would discard the input in its send queue.
+fn restore_ended_connection(
+    socket: &OwnedFd,
+    key: ConnectionKey,
+    state: &ConnectionState,
+    create_socket: &SocketFactory,
+) -> Result<()> {
+    if !state.input.is_empty() {
+        fill_receive_queue(socket, &state.input)?;
+    }
+    let peer =
+        create_connected(create_socket, key.relay, key.program, true, state.input.len() as u32)?;
+    state.restore_shutdown(socket)?;
+    if state.has_error {
+        reset_connection(&peer)?;
+    }
+    Ok(())
 }

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 
 use anyhow::Result;
+use rustix::event::PollFlags;
+use rustix::fs::OFlags;
 use syscalls::Sysno;
 
 use super::DescriptorRestorer;
 use crate::engine::batch::words;
 use crate::engine::descriptors::epoll::{Entry, EntryKey, EpollReader};
-use crate::engine::descriptors::{DescriptionId, SlotKey};
+use crate::engine::descriptors::{DescriptionId, Object, SlotKey, reopen_descriptor};
 use crate::engine::skeleton::Skeleton;
+use crate::engine::sys::descriptor::{get_unread_length, poll_descriptor};
 
 /// The size of a `struct epoll_event`.
 const EPOLL_EVENT_BYTES: usize = 12;
@@ -42,11 +45,26 @@ impl DescriptorRestorer {
         (pid, epoll_fd): SlotKey,
     ) -> Result<()> {
         let entries = self.table.epoll_entries.range((id, 0)..=(id, RawFd::MAX));
+        // An empty pipe gets a byte meanwhile. Its entry would otherwise report a later `EPOLLHUP`.
+        let mut filled_pipes = Vec::new();
+        for (_, entry) in entries.clone().filter(|(_, entry)| entry.is_disarmed()) {
+            if matches!(self.table.descriptions[&entry.target].object, Object::Pipe(_)) {
+                let pipe = self.duplicate(skeleton, entry.target)?;
+                if poll_descriptor(&pipe, PollFlags::IN | PollFlags::OUT).is_empty()
+                    && get_unread_length(&pipe)? == 0
+                {
+                    let both_ends = reopen_descriptor(&pipe, OFlags::RDWR | OFlags::NONBLOCK)?;
+                    rustix::io::write(&both_ends, &[0])?;
+                    filled_pipes.push(both_ends);
+                }
+            }
+        }
         let mut batches = skeleton.start_batches();
         let (batch, count) = (batches.get(pid)?, entries.clone().count());
         let buffer = batch.store(&vec![0u8; count * EPOLL_EVENT_BYTES][..]);
         batch.push(Sysno::epoll_wait, words![epoll_fd, buffer, count, 0]);
         skeleton.run_batches(batches)?;
+        filled_pipes.into_iter().try_for_each(|pipe| rustix::io::read(pipe, &mut [0]).map(drop))?;
 
         let actual: BTreeMap<RawFd, u32> = EpollReader::default()
             .read_entries(skeleton.get_process(pid)?, epoll_fd)?

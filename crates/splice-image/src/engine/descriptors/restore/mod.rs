@@ -14,7 +14,7 @@ use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, inotify};
 use syscalls::Sysno;
 
 use super::inotify::restore_watches;
-use super::options::apply_options;
+use super::options::{OptionValue, apply_options};
 use super::pipes::PipeBuilder;
 use super::table::{Table, TableUpdate};
 use super::tcp::{create_connected, create_unconnected, reset_connection, start_connecting};
@@ -45,8 +45,8 @@ pub struct DescriptorRestorer {
     holders: BTreeSet<(DescriptionId, SlotKey)>,
     /// The relay's ends, which the caller owns.
     relay_sockets: BTreeMap<DescriptionId, (ConnectionKey, RawFd)>,
-    /// The ends that the source had closed, until their last bytes are written.
-    closed_peers: BTreeMap<DescriptionId, OwnedFd>,
+    /// The inodes of the UDP sockets that share an address, in the order in which to bind them.
+    pub udp_bind_order: Vec<u64>,
     pub socket_files: SocketFiles,
 }
 
@@ -66,8 +66,11 @@ impl DescriptorRestorer {
         update: TableUpdate,
     ) -> Result<()> {
         self.remove_descriptors(skeleton, context, &update)?;
-        let mut new_ids = Vec::new();
+        let (mut new_ids, mut asynchronous_ids) = (Vec::new(), Vec::new());
         for (id, description) in update.descriptions {
+            if OFlags::from_bits_retain(description.status_flags).contains(OFlags::ASYNC) {
+                asynchronous_ids.push(id);
+            }
             if self.table.descriptions.contains_key(&id) {
                 configure_object(skeleton, &self.duplicate(skeleton, id)?, &description)?;
             } else {
@@ -79,12 +82,33 @@ impl DescriptorRestorer {
         for slots in update.slots.chunk_by(|left, right| left.0.0 == right.0.0) {
             self.install_slots(skeleton, context, &mut pending, slots)?;
         }
+        let has_shared_port = |id| {
+            let Description { object, socket_options, .. } = &self.table.descriptions[id];
+            matches!(object, Object::Udp(_))
+                && socket_options.iter().any(OptionValue::is_port_reuse)
+        };
+        if new_ids.iter().any(has_shared_port) {
+            context.program.monitor.add_udp_group_members()?;
+        }
         for id in &new_ids {
             if let Object::Udp(socket) = &self.table.descriptions[id].object {
                 socket.refill_queue(&context.program.options.create_socket)?;
             }
         }
+        self.enable_signals(skeleton, &asynchronous_ids)?;
         self.add_epoll_entries(skeleton, &update.entries)
+    }
+
+    /// A signal's `si_fd` is the descriptor through which `O_ASYNC` was set.
+    fn enable_signals(&self, skeleton: &mut Skeleton, ids: &[DescriptionId]) -> Result<()> {
+        let mut batches = skeleton.start_batches();
+        for id in ids {
+            let (pid, fd) = self.find_holder(*id).context("a description has no descriptor")?;
+            let batch = batches.get(pid)?;
+            let is_enabled = batch.store(&1i32);
+            batch.push(Sysno::ioctl, words![fd, libc::FIOASYNC, is_enabled]);
+        }
+        skeleton.run_batches(batches)
     }
 
     /// Adds the open files. Those without a name are copies that nothing else lists.
@@ -158,7 +182,6 @@ impl DescriptorRestorer {
                 // A reset frees the addresses at once, for a new connection that has the same.
                 reset_connection(&self.duplicate(skeleton, *id)?)?;
             }
-            self.closed_peers.remove(id);
             disconnected.extend(self.relay_sockets.remove(id).map(|socket| socket.0));
         }
         if !disconnected.is_empty() {
@@ -212,6 +235,16 @@ impl DescriptorRestorer {
                 }
                 Object::Unix(socket) => drop(unix_sockets.insert(id, (socket, description))),
                 _ => {}
+            }
+        }
+        for id in std::mem::take(&mut self.udp_bind_order).into_iter().map(DescriptionId::Socket) {
+            if let Some(Description { object: Object::Udp(socket), socket_options, .. }) =
+                self.table.descriptions.get(&id)
+            {
+                pending.created.insert(
+                    id,
+                    socket.create(&context.program.options.create_socket, socket_options)?,
+                );
             }
         }
         let (tracer, root) = skeleton.split_mut(context.program.get_launch()?.root.pid)?;
@@ -331,24 +364,22 @@ impl DescriptorRestorer {
             Object::TcpConnecting { local, remote } => {
                 start_connecting(create_socket, *local, *remote)?
             }
-            Object::Udp(socket) => socket.create(create_socket, &description.socket_options)?,
+            Object::Udp(socket) => match pending.created.remove(&id) {
+                Some(socket) => socket,
+                None => socket.create(create_socket, &description.socket_options)?,
+            },
             Object::TcpSocket { .. } | Object::Unix(_) => {
                 pending.created.remove(&id).context("a socket is missing")?
             }
             Object::TcpConnection { local, remote, peer } => {
                 let key = ConnectionKey::new(*local, *remote);
-                let create_peer = || create_connected(create_socket, key.relay, key.program, true);
-                match peer {
-                    TcpPeer::Program(_) => {}
-                    TcpPeer::Closed => drop(self.closed_peers.insert(id, create_peer()?)),
-                    TcpPeer::Relay => {
-                        let socket = create_peer()?;
-                        fcntl_setfl(&socket, OFlags::NONBLOCK)?;
-                        self.relay_sockets.insert(id, (key, socket.as_raw_fd()));
-                        pending.relay_sockets.push((key, socket));
-                    }
+                if *peer == TcpPeer::Relay {
+                    let socket = create_connected(create_socket, key.relay, key.program, true, 0)?;
+                    fcntl_setfl(&socket, OFlags::NONBLOCK)?;
+                    self.relay_sockets.insert(id, (key, socket.as_raw_fd()));
+                    pending.relay_sockets.push((key, socket));
                 }
-                create_connected(create_socket, *local, *remote, false)?
+                create_connected(create_socket, *local, *remote, false, 0)?
             }
         };
         configure_object(skeleton, &object, description)?;
@@ -371,7 +402,7 @@ fn configure_object(
         set_signal_owner(object, [owner.kind, host_id], owner.signal)?;
     }
     if !flags.contains(OFlags::PATH) {
-        fcntl_setfl(object, flags)?;
+        fcntl_setfl(object, flags - OFlags::ASYNC)?;
     }
     apply_options(object, &description.socket_options)
 }

@@ -5,11 +5,14 @@ pub mod snapshot;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 
+use anyhow::{Context, Result};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::epoll::{Entry, EntryKey};
-use super::{Description, DescriptionId, Slot, SlotKey};
+use super::{Description, DescriptionId, Object, Slot, SlotKey};
+use crate::engine::program::ProgramState;
+use crate::engine::stop::StoppedTree;
 
 #[derive(Default)]
 pub struct Table {
@@ -43,6 +46,33 @@ impl Table {
         descriptions.retain(|id, _| held.contains(id));
         epoll_entries.retain(|_, entry| !pids.contains(&entry.owner.0));
         Self { descriptions, slots, epoll_entries }
+    }
+
+    /// Returns the inodes of the UDP sockets that share an address, in the order of their `bind`.
+    pub fn list_udp_bind_order(
+        &self,
+        program: &ProgramState,
+        tree: &StoppedTree,
+    ) -> Result<Vec<u64>> {
+        let sockets = self.descriptions.iter().filter_map(|(id, it)| match (id, &it.object) {
+            (DescriptionId::Socket(inode), Object::Udp(socket)) => {
+                Some((*inode, socket.get_local_address()))
+            }
+            _ => None,
+        });
+        let duplicate_socket = |inode| {
+            let holder =
+                self.slots.iter().find(|(_, slot)| slot.id == DescriptionId::Socket(inode));
+            let (&(pid, fd), _) = holder.context("a socket has no descriptor")?;
+            let stopped = tree.list_live().find(|stopped| stopped.process.pid == pid);
+            stopped.context("a descriptor has no process")?.process.duplicate_descriptor(fd)
+        };
+        let bound_sockets = sockets.filter(|(_, address)| address.port() != 0).collect();
+        program.monitor.udp_groups.list_bind_order(
+            &program.options,
+            &bound_sockets,
+            duplicate_socket,
+        )
     }
 
     /// Returns the update from `self` to `new`.

@@ -1,5 +1,6 @@
 //! Joins the scanned descriptors to a table: shared descriptions, peers and epoll entries.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 
@@ -17,7 +18,7 @@ use crate::engine::descriptors::unix::{UnixState, describe_name};
 use crate::engine::descriptors::{Description, DescriptionId, Object, Slot, TcpPeer};
 use crate::engine::process::Process;
 use crate::engine::refusals::RefusalList;
-use crate::engine::sys::descriptor::{is_epoll_target, is_same_description};
+use crate::engine::sys::descriptor::{compare_descriptions, is_epoll_target};
 use crate::{Cause, ConnectionKey};
 
 /// The result of a scan.
@@ -171,12 +172,20 @@ fn identify_description<'a>(
     }
     let (process, fd) = (descriptor.process, descriptor.fd);
     let holders = first_holders.entry((descriptor.device, descriptor.inode)).or_default();
-    for (other, other_fd) in holders.iter() {
-        if is_same_description((other.host_pid, *other_fd), (process.host_pid, fd))? {
-            return Ok((DescriptionId::Slot((other.pid, *other_fd)), false));
+    // The holders are sorted, because all eventfds, timerfds and epoll instances have one inode.
+    let mut failure = None;
+    let position = holders.binary_search_by(|(other, other_fd)| {
+        compare_descriptions((other.host_pid, *other_fd), (process.host_pid, fd))
+            .map_err(|error| failure = Some(error))
+            .unwrap_or(Ordering::Equal)
+    });
+    failure.map_or(Ok(()), Err)?;
+    match position {
+        Ok(index) => {
+            return Ok((DescriptionId::Slot((holders[index].0.pid, holders[index].1)), false));
         }
+        Err(index) => holders.insert(index, (process, fd)),
     }
-    holders.push((process, fd));
     Ok((DescriptionId::Slot((process.pid, fd)), true))
 }
 

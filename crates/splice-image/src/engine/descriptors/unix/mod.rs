@@ -9,22 +9,22 @@ use std::sync::OnceLock;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use libc::SOL_SOCKET;
-use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::unix::{ShowFlags, StateFlags, UnixRequest, UnixResponse};
 use netlink_packet_sock_diag::{SockDiagMessage, TCP_LISTEN};
 use parking_lot::Mutex;
 use rustix::event::PollFlags;
 
-use rustix::net::{self, RecvFlags, SendFlags, SocketAddrUnix};
+use rustix::net::{self, SocketAddrUnix};
 use serde::{Deserialize, Serialize};
 
 use self::files::SocketFile;
 pub use self::files::SocketFiles;
 pub use self::restore::create_sockets;
 use super::DescriptionId;
+use super::diagnostics::{ANY_COOKIE, DiagnosticsSocket};
 use super::scan::ScannedDescriptor;
 use super::tcp_queues::peek_received_bytes;
-use super::udp::peek_datagrams;
+use super::udp::{peek_datagrams, peek_first_datagram};
 use crate::engine::files::WriteLog;
 use crate::engine::sys::descriptor::{get_option, poll_descriptor};
 
@@ -70,32 +70,15 @@ impl UnixDiagnostics {
 }
 
 fn dump_sockets(options: &ProgramOptions) -> Result<HashMap<u64, UnixResponse>> {
-    let socket =
-        (options.create_socket)(libc::AF_NETLINK, libc::SOCK_RAW, libc::NETLINK_SOCK_DIAG)?;
     let show_flags = ShowFlags::PEER | ShowFlags::RQLEN | ShowFlags::VFS;
     let state_flags = StateFlags::from_bits_retain(u32::MAX);
-    let request = UnixRequest { state_flags, inode: 0, show_flags, cookie: [0xff; 8] };
-    let mut message = NetlinkMessage::from(SockDiagMessage::UnixRequest(request));
-    message.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    message.finalize();
-    let (mut buffer, mut responses) = (vec![0; 32 << 10], HashMap::new());
-    message.serialize(&mut buffer);
-    net::send(&socket, &buffer[..message.buffer_len()], SendFlags::empty())?;
-    loop {
-        let (length, _) = net::recv(&socket, &mut buffer, RecvFlags::empty())?;
-        let mut datagram = &buffer[..length];
-        while !datagram.is_empty() {
-            let message = NetlinkMessage::deserialize(datagram)?;
-            datagram = &datagram[message.header.length as usize..];
-            match message.payload {
-                NetlinkPayload::InnerMessage(SockDiagMessage::UnixResponse(response)) => {
-                    responses.insert(response.header.inode.into(), *response);
-                }
-                NetlinkPayload::Done(_) => return Ok(responses),
-                payload => bail!("unexpected sock_diag response {payload:?}"),
-            }
-        }
-    }
+    let request = UnixRequest { state_flags, inode: 0, show_flags, cookie: ANY_COOKIE };
+    let socket = DiagnosticsSocket::open(&options.create_socket)?;
+    let responses = socket.query(SockDiagMessage::UnixRequest(request), true)?.into_iter();
+    Ok(HashMap::from_iter(responses.filter_map(|response| match response {
+        SockDiagMessage::UnixResponse(response) => Some((response.header.inode.into(), *response)),
+        _ => None,
+    })))
 }
 
 fn encode_name(address: net::SocketAddrAny) -> Result<Vec<u8>> {
@@ -159,16 +142,17 @@ pub fn scan_socket(
         _ => bail!(refuse("whose peer has not accepted it")),
     };
     let messages: Vec<_> = match kind {
-        _ if !events.contains(PollFlags::IN) => {
-            hidden_message_sockets.lock().remove(&scanned.inode);
-            Vec::new()
-        }
+        _ if !events.contains(PollFlags::IN) => Vec::new(),
         libc::SOCK_STREAM => Some(peek_received_bytes(socket)?.into()).into_iter().collect(),
-        _ if hidden_message_sockets.lock().contains(&scanned.inode) => {
-            bail!(refuse("whose queue has had an empty message since an aborted move"))
-        }
-        _ => peek_messages(socket, shutdown_mask)?,
+        _ => peek_messages(socket)?,
     };
+    if messages.is_empty() {
+        hidden_message_sockets.lock().remove(&scanned.inode);
+    }
+    ensure!(
+        !hidden_message_sockets.lock().contains(&scanned.inode),
+        refuse("whose queue has had an empty message since an aborted move")
+    );
     if messages.iter().skip(1).any(|message| message.is_empty()) {
         hidden_message_sockets.lock().insert(scanned.inode);
     }
@@ -191,12 +175,19 @@ pub fn scan_socket(
 
 /// Returns the queue of a readable socket. A peek with an offset skips each empty message that an
 /// earlier peek has returned, so a later call finds only the one at the head of the queue.
-fn peek_messages(socket: &OwnedFd, shutdown_mask: u8) -> Result<Vec<serde_bytes::ByteBuf>> {
-    // After a shutdown, a result of 0 bytes can be the end of the input.
-    let has_empty_head = shutdown_mask & RECEIVE_SHUTDOWN == 0
-        && net::recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0 == 0;
-    let payloads = peek_datagrams(socket)?.into_iter().map(|datagram| datagram.payload);
-    Ok(has_empty_head.then(Vec::new).into_iter().chain(payloads).map(Into::into).collect())
+fn peek_messages(socket: &OwnedFd) -> Result<Vec<serde_bytes::ByteBuf>> {
+    let had_credentials = net::sockopt::socket_passcred(socket)?;
+    net::sockopt::set_socket_passcred(socket, true)?;
+    let result = peek_first_datagram(socket).and_then(|head| {
+        let empty_head = head.filter(|datagram| datagram.payload.is_empty());
+        Ok(empty_head
+            .into_iter()
+            .chain(peek_datagrams(socket)?)
+            .map(|it| it.payload.into())
+            .collect())
+    });
+    net::sockopt::set_socket_passcred(socket, had_credentials)?;
+    result
 }
 
 impl UnixSocket {

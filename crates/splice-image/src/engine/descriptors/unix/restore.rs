@@ -15,7 +15,9 @@ use syscalls::Sysno;
 
 use super::{RECEIVE_SHUTDOWN, SEND_SHUTDOWN, SocketFiles, UnixSocket, UnixState};
 use crate::engine::batch::{Batch, BatchResults, Tracee, words};
-use crate::engine::descriptors::options::{SO_BUF_LOCK, apply_options};
+use crate::engine::descriptors::options::{
+    ENGINE_OWNER, Owner, SO_BUF_LOCK, apply_options, find_peer_owner,
+};
 use crate::engine::descriptors::{Description, DescriptionId};
 use crate::engine::files::{ScratchDirectory, WriteLog};
 use crate::engine::sys::descriptor::{get_option, set_option};
@@ -34,15 +36,19 @@ pub fn create_sockets(
     let mut builder = SocketBuilder { tracer, tracee };
     let (mut created, mut closed_peers, mut scratch) = (BTreeMap::new(), BTreeMap::new(), None);
     // Connections come first, because their temporary listeners have the names of the real ones.
-    for (id, (socket, _)) in sockets {
+    for (id, (socket, description)) in sockets {
         let peer_id = match socket.state {
             UnixState::Connected(peer_id) if peer_id < *id => continue,
             UnixState::Connected(peer_id) => Some(peer_id),
             UnixState::PeerClosed => None,
             _ => continue,
         };
+        let peer_description = peer_id.and_then(|id| Some(sockets.get(&id)?.1));
+        // Each end shows the ids of the other's creator.
+        let owners =
+            [peer_description, Some(description)].map(|it| find_peer_owner(&it?.socket_options));
         let [end, peer] = if socket.is_anonymous() {
-            builder.create_pair(socket.kind)?
+            builder.create_pair(socket.kind, owners[1])?
         } else {
             let directory = match &scratch {
                 Some(directory) => directory,
@@ -54,7 +60,7 @@ pub fn create_sockets(
             };
             let is_accepted = socket.peer_name.is_empty()
                 || !socket.name.is_empty() && !has_listener(&socket.peer_name);
-            builder.create_connection(&directory.path, socket, is_accepted)?
+            builder.create_connection(&directory.path, socket, is_accepted, owners)?
         };
         created.insert(*id, end);
         match peer_id {
@@ -65,7 +71,14 @@ pub fn create_sockets(
     for (id, (socket, description)) in sockets {
         if !created.contains_key(id) {
             let root = socket.file.as_ref().map(|file| files.add_file(log, file, &socket.name));
-            created.insert(*id, builder.create_single(root.transpose()?.as_deref(), socket)?);
+            created.insert(
+                *id,
+                builder.create_single(
+                    root.transpose()?.as_deref(),
+                    socket,
+                    find_peer_owner(&description.socket_options),
+                )?,
+            );
         }
         apply_options(&created[id], &description.socket_options)?;
     }
@@ -124,33 +137,42 @@ struct SocketBuilder<'a> {
 }
 
 impl SocketBuilder<'_> {
-    fn create_pair(&mut self, kind: i32) -> Result<[OwnedFd; 2]> {
+    fn create_pair(&mut self, kind: i32, owner: Option<Owner>) -> Result<[OwnedFd; 2]> {
         let mut batch = self.start_batch();
         let output = batch.reserve::<[RawFd; 2]>();
-        batch.push(Sysno::socketpair, words![libc::AF_UNIX, kind, 0, output.address]);
+        push_as_owner(&mut batch, owner, |batch| {
+            batch.push(Sysno::socketpair, words![libc::AF_UNIX, kind, 0, output.address]);
+        });
         let [first, second] = batch.run(self.tracer, self.tracee)?.load(output);
         Ok([self.take_descriptor(first)?, self.take_descriptor(second)?])
     }
 
     /// Returns `socket` and its peer. An accepted socket has the name of its listener.
+    /// `owners` have created `socket` and its peer.
     fn create_connection(
         &mut self,
         root: &Path,
         socket: &UnixSocket,
         is_accepted: bool,
+        mut owners: [Option<Owner>; 2],
     ) -> Result<[OwnedFd; 2]> {
         let (listener, client) = (self.open_socket(socket.kind)?, self.open_socket(socket.kind)?);
         let mut names = [&socket.name, &socket.peer_name];
         if !is_accepted {
             names.reverse();
+            owners.reverse();
         }
         let mut batch = self.start_batch();
         push_bind(&mut batch, client, names[1]);
         push_bind(&mut batch, listener, names[0]);
-        batch.push(Sysno::listen, words![listener, 1]);
+        push_as_owner(&mut batch, owners[0], |batch| {
+            _ = batch.push(Sysno::listen, words![listener, 1])
+        });
         // `accept` must not block if an earlier call has failed.
         batch.push(Sysno::fcntl, words![listener, libc::F_SETFL, libc::O_NONBLOCK]);
-        push_with_address(&mut batch, Sysno::connect, client, names[0]);
+        push_as_owner(&mut batch, owners[1], |batch| {
+            push_with_address(batch, Sysno::connect, client, names[0])
+        });
         let accept_call = batch.push(Sysno::accept, words![listener, 0, 0]);
         batch.push(Sysno::close, words![listener]);
         let accepted = self.run_in_root(Some(root), batch)?.get(accept_call) as RawFd;
@@ -162,13 +184,20 @@ impl SocketBuilder<'_> {
     }
 
     /// `root` is the directory in which to bind a socket that has a file.
-    fn create_single(&mut self, root: Option<&Path>, socket: &UnixSocket) -> Result<OwnedFd> {
+    fn create_single(
+        &mut self,
+        root: Option<&Path>,
+        socket: &UnixSocket,
+        owner: Option<Owner>,
+    ) -> Result<OwnedFd> {
         let (fd, mut batch) = (self.open_socket(socket.kind)?, self.start_batch());
         push_bind(&mut batch, fd, &socket.name);
         self.run_in_root(root, batch)?;
         let mut batch = self.start_batch();
         match socket.state {
-            UnixState::Listening { backlog } => _ = batch.push(Sysno::listen, words![fd, backlog]),
+            UnixState::Listening { backlog } => push_as_owner(&mut batch, owner, |batch| {
+                _ = batch.push(Sysno::listen, words![fd, backlog])
+            }),
             UnixState::SendingToHost => {
                 push_with_address(&mut batch, Sysno::connect, fd, &socket.peer_name)
             }
@@ -212,6 +241,19 @@ impl SocketBuilder<'_> {
         }
         batch.run(self.tracer, self.tracee).context("restore a Unix socket")
     }
+}
+
+/// Makes the calls of `push_calls` with the effective ids `owner`, which `SO_PEERCRED` reports.
+fn push_as_owner(batch: &mut Batch, owner: Option<Owner>, push_calls: impl FnOnce(&mut Batch)) {
+    let Some([user, group]) = owner else { return push_calls(batch) };
+    let [own_user, own_group] = *ENGINE_OWNER;
+    batch.push(Sysno::setresgid, words![u32::MAX, group, u32::MAX]);
+    batch.push(Sysno::setresuid, words![u32::MAX, user, u32::MAX]);
+    // The private root directory stays accessible.
+    batch.push(Sysno::setfsuid, words![own_user]);
+    push_calls(batch);
+    batch.push(Sysno::setresuid, words![u32::MAX, own_user, u32::MAX]);
+    batch.push(Sysno::setresgid, words![u32::MAX, own_group, u32::MAX]);
 }
 
 /// A `name` that is a path must be bound in a private root directory.
