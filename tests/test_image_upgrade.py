@@ -13,8 +13,8 @@ from redis.retry import Retry
 from cluster import SPLICE_BINARY, get_release_binary, run_dev_cluster
 from forwarded_server import TIMEOUT_S, create_tcp_service
 from gateway_upgrade import create_upgrader
-from node_maintenance import restart_node
 from sidecar_commands import wrap_in_sidecar
+from test_upgrade import upgrade_node
 
 pytestmark = pytest.mark.upgrade
 
@@ -61,8 +61,7 @@ def test_database_survives_each_step_of_the_upgrade(tmp_path: Path) -> None:
 
         check_move()
         for node in [*cluster.control_nodes, *cluster.agents]:
-            node.command[0] = SPLICE_BINARY
-            restart_node(cluster, node)
+            upgrade_node(cluster, node)
             check_move()
         cluster.gateways[0].command[0] = SPLICE_BINARY
         stack.enter_context(create_upgrader(cluster.gateways[0])).upgrade_gateway()

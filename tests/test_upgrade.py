@@ -101,7 +101,13 @@ def start_adapter_services(
 
 def upgrade_node(cluster: Cluster, node: Node) -> None:
     node.command[0] = SPLICE_BINARY
-    restart_node(cluster, node)
+    if node.role != "agent":
+        restart_node(cluster, node)
+        return
+    # After SIGTERM, a released agent would remove the empty working directories of its instances.
+    node.kill()
+    cluster.restart_node(node)
+    wait_until(node.is_ready, f"the upgraded {node.name}")
 
 
 def fail_over_services(cluster: Cluster) -> None:

@@ -29,6 +29,7 @@ pytestmark = pytest.mark.full_matrix
 each_fault = pytest.mark.parametrize("fault", ["kill", "kill helper", "pause", "cut off"])
 each_side = pytest.mark.parametrize("side", ["source", "target"])
 
+FREEZE_TIMEOUT_OPTION = "--freeze-timeout-ms=1000"
 NAME = "server"
 UNCOMMITTED_PHASES = "exported", "staged"
 FIRST_BATCH_PHASES = {
@@ -107,7 +108,9 @@ def test_promises_hold_during_an_evacuation_of_outbound_connections(
     options = "--gateways=3", "--hosts=2", "--outbound-addresses"
     with run_evacuation_lab(tmp_path, *options) as machines, run_databases():
         lab = machines.lab
-        _, port = create_server(lab, NAME, build_evaluating_command(startup=DATABASE_CLIENTS))
+        _, port = create_server(
+            lab, NAME, build_evaluating_command(FREEZE_TIMEOUT_OPTION, startup=DATABASE_CLIENTS)
+        )
         for phase_name in PHASES:
             source = find_carrier(lab, NAME)
             # The client's gateway takes no part, and needs a public address.
@@ -140,7 +143,7 @@ def test_promises_hold_during_a_takeover_of_a_session_between_two_gateways(
     options = "--hosts=2", "--outbound-addresses"
     with run_evacuation_lab(tmp_path, *options) as machines, Destination(DATABASE_IP) as database:
         lab, phase = machines.lab, FIRST_BATCH_PHASES[phase_name]
-        _, port = create_server(lab, NAME, build_evaluating_command())
+        _, port = create_server(lab, NAME, build_evaluating_command(FREEZE_TIMEOUT_OPTION))
         with EvaluatingClient((lab.gateways[0].public_ip, port)) as client:
             peer = database.open_connection(client)
         source = find_carrier(lab, NAME)
