@@ -13,16 +13,20 @@ import (
 type decoder struct {
 	input []byte
 	// shared holds the pointers and maps by index. One in a field that was skipped is invalid.
-	shared    []reflect.Value
+	shared []reflect.Value
+	// nextShared is the index of the next pointer or map in input.
+	nextShared int
+	// skipped holds, by index, the input from each skipped pointer or map on.
+	skipped   map[int][]byte
 	locations map[string]*time.Location
 }
 
 // Decode replaces what pointers point to by the values of [Encode].
 func Decode(input []byte, pointers ...any) (err error) {
 	defer recoverError(&err)
-	d := &decoder{input: input, locations: map[string]*time.Location{}}
+	d := &decoder{input: input, skipped: map[int][]byte{}, locations: map[string]*time.Location{}}
 	for _, pointer := range pointers {
-		d.shared = append(d.shared, reflect.ValueOf(pointer))
+		d.addShared(reflect.ValueOf(pointer))
 	}
 	for _, pointer := range pointers {
 		d.decodeValue(reflect.ValueOf(pointer).Elem())
@@ -32,7 +36,15 @@ func Decode(input []byte, pointers ...any) (err error) {
 
 // decodeValue sets target. A field that the input lacks keeps its value.
 func (d *decoder) decodeValue(target reflect.Value) {
+	start := d.input
 	valueTag := d.readTag()
+	if (valueTag == pointerTag || valueTag == mapTag) && d.isDecoded(d.nextShared) {
+		// It is inside a skipped value, and an earlier reference has decoded it.
+		target.Set(d.shared[d.nextShared])
+		d.input = start
+		d.skipValue()
+		return
+	}
 	if valueTag != structTag {
 		target.Set(reflect.Zero(target.Type()))
 	}
@@ -40,7 +52,7 @@ func (d *decoder) decodeValue(target reflect.Value) {
 	case valueTag == nilTag:
 		return
 	case valueTag == referenceTag:
-		target.Set(d.shared[d.readNumber()])
+		d.decodeReference(int(d.readNumber()), target)
 		return
 	case valueTag == gobTag: // gob checks the type. Release 0.3.0 used it for more types.
 	case valueTag != getTag(target.Type()) && valueTag != selectKindTag(target.Type()):
@@ -76,22 +88,16 @@ func (d *decoder) decodeValue(target reflect.Value) {
 		}
 	case mapTag:
 		entries := reflect.MakeMap(target.Type())
-		d.shared = append(d.shared, entries)
+		d.addShared(entries)
 		for count := d.readLength(); count > 0; count-- {
 			entries.SetMapIndex(d.decodeNew(target.Type().Key()), d.decodeNew(target.Type().Elem()))
 		}
 		target.Set(entries)
 	case structTag:
-		for count := d.readLength(); count > 0; count-- {
-			if field := target.FieldByName(string(d.readBytes())); field.IsValid() {
-				d.decodeValue(field)
-			} else {
-				d.skipValue()
-			}
-		}
+		d.decodeFields(target)
 	case pointerTag:
 		pointer := reflect.New(target.Type().Elem())
-		d.shared = append(d.shared, pointer)
+		d.addShared(pointer)
 		target.Set(pointer)
 		d.decodeValue(pointer.Elem())
 	case interfaceTag:
@@ -101,6 +107,67 @@ func (d *decoder) decodeValue(target reflect.Value) {
 	case gobTag:
 		d.decodeGob(target.Addr())
 	}
+}
+
+// decodeFields matches a promoted field only if the input lacks the embedded struct that has it.
+func (d *decoder) decodeFields(target reflect.Value) {
+	count := d.readLength()
+	var names map[string]bool
+	start := d.input
+	for index := 0; index < count; index++ {
+		field, exists := target.Type().FieldByName(string(d.readBytes()))
+		if exists && len(field.Index) > 1 {
+			if names == nil {
+				names = listFieldNames(start, count)
+			}
+			exists = !names[target.Type().Field(field.Index[0]).Name]
+		}
+		if exists {
+			d.decodeValue(target.FieldByIndex(field.Index))
+		} else {
+			d.skipValue()
+		}
+	}
+}
+
+func listFieldNames(input []byte, count int) map[string]bool {
+	d, names := &decoder{input: input, skipped: map[int][]byte{}}, map[string]bool{}
+	for ; count > 0; count-- {
+		names[string(d.readBytes())] = true
+		d.skipValue()
+	}
+	return names
+}
+
+// decodeReference also decodes a value whose first field was skipped, now that its type is known.
+func (d *decoder) decodeReference(index int, target reflect.Value) {
+	if d.isDecoded(index) {
+		target.Set(d.shared[index])
+		return
+	}
+	input, nextShared := d.input, d.nextShared
+	d.input, d.nextShared = d.skipped[index], index
+	d.decodeValue(target)
+	d.input, d.nextShared = input, nextShared
+}
+
+func (d *decoder) isDecoded(index int) bool {
+	return index < len(d.shared) && d.shared[index].IsValid()
+}
+
+func (d *decoder) addShared(value reflect.Value) {
+	d.skipShared(nil)
+	d.shared[d.nextShared-1] = value
+}
+
+func (d *decoder) skipShared(start []byte) {
+	if d.nextShared == len(d.shared) {
+		d.shared = append(d.shared, reflect.Value{})
+		if start != nil {
+			d.skipped[d.nextShared] = start
+		}
+	}
+	d.nextShared++
 }
 
 func (d *decoder) decodeNew(valueType reflect.Type) reflect.Value {
@@ -135,6 +202,7 @@ func (d *decoder) findLocation(name string, instant time.Time) *time.Location {
 }
 
 func (d *decoder) skipValue() {
+	start := d.input
 	switch valueTag := d.readTag(); valueTag {
 	case nilTag:
 	case complexTag:
@@ -146,11 +214,11 @@ func (d *decoder) skipValue() {
 		d.readBytes()
 		d.skipValue()
 	case pointerTag:
-		d.shared = append(d.shared, reflect.Value{})
+		d.skipShared(start)
 		d.skipValue()
 	case listTag, mapTag, structTag:
 		if valueTag == mapTag {
-			d.shared = append(d.shared, reflect.Value{})
+			d.skipShared(start)
 		}
 		for count := d.readLength(); count > 0; count-- {
 			if valueTag == mapTag {

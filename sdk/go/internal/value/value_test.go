@@ -94,3 +94,33 @@ func TestValuesThatWouldChangeAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedFieldDoesNotReachAnEmbeddedStruct(t *testing.T) {
+	type Account struct{ ID int }
+	source := struct {
+		Account
+		ID int
+	}{Account{1001}, 7}
+	var target struct{ Account }
+	if err := copyValue(t, &source, &target); err != nil || target.ID != 1001 {
+		t.Fatalf("got %+v and error %v", target, err)
+	}
+	if err := copyValue(t, &Account{5}, &target); err != nil || target.ID != 5 {
+		t.Fatalf("a field that moved into the embedded struct gave %+v and error %v", target, err)
+	}
+}
+
+func TestRemovedFieldMayShareAPointer(t *testing.T) {
+	first := &player{Score: new(int)}
+	first.Rival = &player{Rival: first}
+	source := struct {
+		Leader  *player
+		Players []*player
+	}{first, []*player{first.Rival, first, {}}}
+	var target struct{ Players []*player }
+	err := copyValue(t, &source, &target)
+	if moved := target.Players; err != nil || len(moved) != 3 || moved[0].Rival != moved[1] ||
+		moved[1].Rival != moved[0] || moved[1].Score == nil {
+		t.Fatalf("got %+v and error %v", target, err)
+	}
+}

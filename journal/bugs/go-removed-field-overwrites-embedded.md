@@ -1,0 +1,13 @@
+# A Go rollout wrote a removed field into an embedded struct
+
+**Found by** an independent tester, a model.
+
+**Symptom.** The connection of account 1001 continued as account 7.
+
+**Cause.** `FieldByName` also finds promoted fields.
+
+**Fix.** A promoted field matches only if the snapshot lacks its embedded struct.
+
+**Cost.** None.
+
+**Test.** `TestRemovedFieldDoesNotReachAnEmbeddedStruct`.
