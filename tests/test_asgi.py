@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import sys
 import threading
@@ -13,6 +14,7 @@ import pydantic
 import pytest
 from starlette.applications import Starlette
 from starlette.background import BackgroundTask
+from starlette.datastructures import State
 from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 from starlette.routing import BaseRoute, Route, WebSocketRoute
@@ -409,6 +411,40 @@ def test_attribute_outside_the_items_is_declared(state_class: type, name: str) -
         return count
 
     assert run_steps(state_class, increment_count) == [1, 2]
+
+
+class OpenModel(pydantic.BaseModel, extra="allow"):
+    pass
+
+
+@pytest.mark.parametrize("state_class", [State, OpenModel])
+def test_state_keeps_the_attributes_of_a_newer_program(state_class: type) -> None:
+    revisions, own_names = itertools.count(), {}
+
+    def create_state() -> object:
+        name = f"added_{next(revisions)}"
+        setattr(state := state_class(), name, True)
+        own_names[id(state)] = name
+        return state
+
+    assert run_steps(create_state, lambda it: hasattr(it, own_names[id(it)])) == [True, True]
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_restarted_endpoint_keeps_the_negotiated_subprotocol(is_fixed: bool) -> None:
+    async def send_subprotocol(websocket: WebSocket) -> None:
+        offered = ["json.v2"] if is_fixed else websocket.scope["subprotocols"]
+        subprotocol = offered[-1] if asgi.is_recovered(websocket) else "text.v1"
+        await websocket.accept(subprotocol)
+        async for _ in websocket.iter_text():
+            await websocket.send_text(subprotocol)
+
+    with serve_endpoint(send_subprotocol) as tester, contextlib.ExitStack() as stack:
+        if is_fixed:
+            stack.enter_context(pytest.raises(MoveError, match="ends if it restarts"))
+        client = tester.connect_websocket(headers={"Sec-WebSocket-Protocol": "text.v1, json.v2"})
+        tester.send_message(client, "which")
+        assert client.messages == ["text.v1"]
 
 
 def test_reference_to_the_state_stays_a_reference() -> None:

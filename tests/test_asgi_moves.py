@@ -1,12 +1,13 @@
 """A move carries an ASGI application's whole process, whatever that has declared."""
 
 import contextlib
+import gzip
 import http.client
 from pathlib import Path
 
 from websockets.sync.client import ClientConnection, connect
 
-from cluster import Cluster
+from cluster import Cluster, is_process_running, wait_until
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
 TIMEOUT_S = 60
@@ -47,3 +48,27 @@ def test_undeclared_values_and_running_work_continue(cluster: Cluster) -> None:
         epoch = cluster.run_json("service", "get", "undeclared")["epoch"]
         assert send_request(connect_client("/release"), "get") == str(epoch)
         assert events.read() == b"last\n"
+
+
+def test_exit_flushes_open_files_and_runs_exit_functions(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "app.py").write_text(
+        f"""
+import atexit, gzip
+from splice_sdk import asgi
+from starlette.applications import Starlette
+files = [open("{tmp_path}/plain", "w"), gzip.open("{tmp_path}/compressed", "wt")]
+for file in files:
+    file.write("event")
+    atexit.register(file.write, " exit")
+asgi.run(Starlette())
+"""
+    )
+    command = wrap_in_sidecar(
+        build_python_command(tmp_path / "app.py"), f"--shared-path={tmp_path}"
+    )
+    cluster.create_service("writer", "ws", command=command)
+    pid = cluster.get_holder("writer")["pid"]
+    cluster.run_command("service", "delete", "writer")
+    wait_until(lambda: not is_process_running(pid), "the holder to exit")
+    assert (tmp_path / "plain").read_text() == "event exit"
+    assert gzip.decompress((tmp_path / "compressed").read_bytes()) == b"event exit"

@@ -126,7 +126,7 @@ def test_each_reader_of_a_channel_gets_its_own_backlog(url: str) -> None:
 def test_messages_that_a_standby_has_missed_do_not_overflow_it(
     url: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("splice_sdk.redis._pubsub.MAX_UNREAD_BYTES", 1000)
+    monkeypatch.setattr("splice_sdk.redis._reader.MAX_UNREAD_BYTES", 1000)
 
     async def fill_standby(source: LocalInstance) -> object:
         pubsub = await subscribe_channel(url, "news")
@@ -178,7 +178,9 @@ def test_repeated_long_poll_gets_the_message_of_the_pause(url: str) -> None:
         return Response()
 
     def create_service(context: Context) -> Any:
-        return asgi.create_service(context, Starlette(routes=[Route("/", wait_for_job)]))
+        return asgi.create_service(
+            context, Starlette(routes=[Route("/", wait_for_job)]), allows_rollouts=True
+        )
 
     async def publish_in_pause(source: LocalInstance) -> object:
         payload = len(REQUEST_HEAD).to_bytes(4, "little") + REQUEST_HEAD

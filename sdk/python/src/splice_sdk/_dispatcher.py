@@ -106,7 +106,13 @@ class Dispatcher:
         self._state.set_input_withheld(False)
 
     async def _handle_abort(self) -> None:
+        # A hook that waits for a subscription's message must not hang.
+        timer = asyncio.get_running_loop().call_later(
+            self._state.timeouts.freeze_hook_s, self._state.set_input_withheld, False
+        )
         await self._hooks.call_abort_hook()
+        timer.cancel()
+        self._state.set_input_withheld(False)
         self._clients.scheduler.admit_events()
         self._clients.scheduler.resume_queues()
         await asyncio.sleep(0)  # Each queue's first event precedes the later frames.

@@ -96,7 +96,7 @@ class Source:
         self._state.dirty_parts, self._state.is_move_forced = None, False
         if self._state.subscriptions:
             self._state.subscriptions.end_move()
-        self._activate_service()  # The queued events wait for `handle_abort`.
+        self._state.activate_service()  # Queued events and withheld input wait for `handle_abort`.
 
     def cancel_steps(self) -> None:
         if self._task:
@@ -128,11 +128,7 @@ class Source:
     def _resume_service(self) -> None:
         self._state.is_checkpoint_pending = False
         self._scheduler.resume_queues()
-        self._activate_service()
-
-    def _activate_service(self) -> None:
         self._state.activate_service()
-        self._state.set_input_withheld(False)
 
     async def _run_step(self, event: int, request_id: int) -> bytes:
         """Return the answer, which is empty for `Prepare`."""
@@ -333,7 +329,7 @@ class Target:
         self._state.discard_deferred_commands()
         if step := self._run_step(partial(self._service.restore, snapshot)):
             await step
-        self._run_step(self._check_state_unchanged)
+        self._run_step(self._check_restored_state)
         self._send_answer(Reply.RESTORED, request_id)
 
     def _send_answer(self, reply: Reply, request_id: int) -> None:
@@ -345,7 +341,9 @@ class Target:
             raise MoveRefusedError("the target does not call hand_over_subscriptions")
         await self._state.subscriptions.restore_part(part)
 
-    def _check_state_unchanged(self) -> None:
+    def _check_restored_state(self) -> None:
+        if self._state.subscriptions:
+            self._state.subscriptions.check_claims()
         if self._state.inactive_operation_count != self._initial_operation_count:
             raise RuntimeError(
                 "the context was used during the restore; start tasks in handle_activate"

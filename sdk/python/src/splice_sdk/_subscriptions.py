@@ -13,11 +13,11 @@ import pickle
 import secrets
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from ._state import InstanceState, logger
+from ._state import InstanceState, MoveRefusedError, logger
 from ._types import InstanceInfo
 
 SUBSCRIPTIONS_PART_KEY = 2**64 - 1
@@ -26,6 +26,7 @@ MARKER_TIMEOUT_S = 5
 TOPIC_LIST_SUFFIX = b"-topics"
 # A moved subscription that the target's code has not repeated by then is lost.
 CLAIM_TIMEOUT_S = 5
+UNREACHABLE_BROKER_CAUSE = "the broker of a subscription is unreachable"
 
 
 class Topic(NamedTuple):
@@ -52,12 +53,17 @@ class Inbox:
     # The function that has subscribed, and then `number`, tell the readers of one owner apart.
     reader_name: str = ""
     number: int = field(default_factory=itertools.count().__next__)
+    # The failure that follows `deliveries`. No later message is added.
+    error: Exception | None = None
 
     def replace_deliveries(self, deliveries: Iterable[Delivery]) -> None:
         self.deliveries = deque(deliveries)
 
     def add_delivery(self, delivery: Delivery) -> None:
         self.deliveries.append(delivery)
+
+    def set_error(self, error: Exception) -> None:
+        self.error = self.error or error
 
     def wake_reader(self) -> None:
         """Input is no longer withheld."""
@@ -100,7 +106,7 @@ class Subscriber(ABC):
     @abstractmethod
     async def close_connection(self) -> None: ...
 
-    def add_inbox(self, inbox: Inbox, topic: Topic, owner: int) -> Awaitable[None]:
+    def add_inbox(self, inbox: Inbox, topic: Topic, owner: int) -> "asyncio.Future[None]":
         inbox.owners[topic] = owner
         self.inboxes.setdefault(topic, {})[inbox] = None
         known = self.subscriptions.get(topic)
@@ -128,11 +134,13 @@ class Subscriber(ABC):
             return
         self.message_count += 1
         delivery = Delivery(self.message_count, topic, message)
-        for inbox in self.inboxes.get(topic, ()):
+        for inbox in [it for it in self.inboxes.get(topic, ()) if not it.error]:
             inbox.add_delivery(delivery)
 
-    def handle_disconnect(self) -> None:
+    def handle_disconnect(self, error: Exception) -> None:
         self.has_reconnected = self.is_disconnected = True
+        for inbox in self.list_inboxes():
+            inbox.set_error(error)
 
     def list_inboxes(self) -> list[Inbox]:
         unique_inboxes = {inbox for inboxes in self.inboxes.values() for inbox in inboxes}
@@ -215,6 +223,12 @@ class Subscriptions:
         # On a target: an inbox for each moved subscription, by topic and owner.
         self._unclaimed: dict[tuple[Subscriber, Topic], dict[int, list[Inbox]]] = {}
         self._expiry_timer: asyncio.TimerHandle | None = None
+        # While it runs the program's startup, it gets its messages before the activation.
+        self.startup_task: asyncio.Task[None] | None = None
+        # On a target: the subscriber that continues each of the source's.
+        self._successors: dict[tuple[type[Subscriber], Hashable], Subscriber] = {}
+        # A moved topic that the target has subscribed to under another address.
+        self._misplaced_topic: Topic | None = None
 
     def get_subscriber(self, subscriber_class: type[Subscriber], address: Any) -> Subscriber:
         if (key := (subscriber_class, address)) not in self._subscribers:
@@ -223,7 +237,7 @@ class Subscriptions:
 
     def subscribe_inbox(
         self, subscriber: Subscriber, inbox: Inbox, topic: Topic, owner: int, is_recovered: bool
-    ) -> Awaitable[None]:
+    ) -> "asyncio.Future[None]":
         """`is_recovered` means that `owner` was opened in an earlier process, or is 0."""
         is_confirmed = subscriber.add_inbox(inbox, topic, owner)
         if is_recovered:
@@ -251,7 +265,7 @@ class Subscriptions:
 
     def find_blocker(self) -> str | None:
         if any(it.inboxes and it.is_disconnected for it in self._subscribers.values()):
-            return "the broker of a subscription is unreachable"
+            return UNREACHABLE_BROKER_CAUSE
         return next(filter(None, (check() for check in self.blocker_checks)), None)
 
     async def close_subscribers(self) -> None:
@@ -309,9 +323,10 @@ class Subscriptions:
     async def restore_part(self, part: bytes) -> None:
         is_cut, entries = pickle.load(file := io.BytesIO(part))
         reader_names = iter(pickle.load(file) if file.tell() < len(part) else ())
+        source_keys = {entry[:2] for entry in entries}
         for subscriber_class, address, marker_name, inboxes in entries:
-            subscriber = self.get_subscriber(subscriber_class, address)
             topics = {topic for owners, _ in inboxes for topic in owners}
+            subscriber = self._select_successor((subscriber_class, address), topics, source_keys)
             if is_cut:
                 cut = self._cuts.get(subscriber)
                 if cut:
@@ -325,6 +340,29 @@ class Subscriptions:
             await self._cuts[subscriber].subscribe_topics(topics)
         if is_cut:
             self.end_move()
+
+    def check_claims(self) -> None:
+        """On the target, after the restore."""
+        if topic := self._misplaced_topic:
+            raise MoveRefusedError(
+                f"the new program subscribes to {topic.name!r} with another address or password; "
+                "subscribe to one of its channels in the startup too, or force the rollout"
+            )
+
+    def _select_successor(
+        self, key: tuple[type[Subscriber], Hashable], topics: set[Topic], source_keys: set[Any]
+    ) -> Subscriber:
+        """A subscriber with new credentials gets the marker only if its broker is the source's."""
+        if key not in self._successors:
+            candidates = (
+                subscriber
+                for own_key, subscriber in self._subscribers.items()
+                if own_key not in source_keys
+                and subscriber not in self._successors.values()
+                and not topics.isdisjoint(subscriber.inboxes)
+            )
+            self._successors[key] = next(candidates, None) or self.get_subscriber(*key)
+        return self._successors[key]
 
     def _restore_inboxes(
         self,
@@ -362,6 +400,9 @@ class Subscriptions:
     ) -> None:
         """A reader that several connections share may have had another owner on the source."""
         if not (unclaimed := self._unclaimed.get((subscriber, topic))):
+            successors = (it for it in self._successors.values() if it is not subscriber)
+            if any(owner in self._unclaimed.get((it, topic), ()) for it in successors):
+                self._misplaced_topic = topic
             return
         owner = next(it for it in (owner, 0, next(iter(unclaimed))) if it in unclaimed)
         moved = max(unclaimed[owner], key=lambda it: it.reader_name == inbox.reader_name)
@@ -371,6 +412,8 @@ class Subscriptions:
         others = [delivery for delivery in inbox.deliveries if delivery.topic != topic]
         inbox.replace_deliveries(sorted([*others, *moved.deliveries], key=lambda it: it.number))
         subscriber.remove_topics(moved)
+        if moved.error:
+            inbox.set_error(moved.error)
 
     def _drop_unclaimed(self) -> None:
         for (subscriber, topic), unclaimed in self._unclaimed.items():

@@ -2,9 +2,6 @@
 
 import asyncio
 import importlib.util
-import logging
-import os
-import sys
 import traceback
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Any, NoReturn, TypedDict, TypeVar, Unpack
@@ -13,6 +10,7 @@ from .._context import Context
 from .._owner import OWNER
 from .._runtime import request_namespaces, serve
 from .._types import Settings
+from ._exit import exit_without_unwinding
 from ._hooks import Hooks
 from ._host import Host, HostedOwner, get_owner
 from ._scope import RECOVERED_KEY, Application
@@ -82,9 +80,7 @@ def run(app: Application, **options: Unpack[Options]) -> NoReturn:
     except BaseException:
         traceback.print_exc()
         status = 1
-    logging.shutdown()
-    sys.stdout.flush()
-    os._exit(status)
+    exit_without_unwinding(status)
 
 
 async def create_service(
@@ -93,8 +89,13 @@ async def create_service(
     """Run the startup of `app`, and return its service."""
     if unknown_names := options.keys() - Options.__optional_keys__:
         raise TypeError(f"unknown options: {', '.join(sorted(unknown_names))}")
-    # Only a rollout's target must opt in, so every process must be able to cut its subscriptions.
-    if importlib.util.find_spec("redis") and importlib.util.find_spec("redis.asyncio"):
+    # Without the option, the program keeps its libraries unchanged: its image carries everything.
+    allows_rollouts = options.get("allows_rollouts", False)
+    if (
+        allows_rollouts
+        and importlib.util.find_spec("redis")
+        and importlib.util.find_spec("redis.asyncio")
+    ):
         from ..redis import hand_over_subscriptions
 
         hand_over_subscriptions(context)
@@ -109,7 +110,7 @@ async def create_service(
         Host(context, app),
         options.get("state"),
         options.get("hooks") or Hooks(),
-        allows_rollouts=options.get("allows_rollouts", False),
+        allows_rollouts=allows_rollouts,
         restarts_ahead=options.get("restarts_ahead", False),
     )
     service = AsgiService(transfer, settings)

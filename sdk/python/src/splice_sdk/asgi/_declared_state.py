@@ -5,6 +5,8 @@ from typing import Any
 
 # The slot in which a pydantic model keeps its private attributes.
 PRIVATE_SLOT = "__pydantic_private__"
+# For each package, where its classes keep the attributes that they do not declare.
+ATTRIBUTE_DICT_NAMES = {"starlette": "_state", "pydantic": "__pydantic_extra__"}
 
 
 class DeclaredState:
@@ -35,9 +37,18 @@ class DeclaredState:
             return
         if self._is_mapping:
             self.value.clear()
+        new_attributes = {name: dict(it) for name, it in self._get_attribute_dicts().items()}
         self._get_items().update(fields["state"])
         for name, value in fields["attributes"].items():
             object.__setattr__(self.value, name, value)
+        for name, attributes in self._get_attribute_dicts().items():
+            deleted_names = fields["deleted_names"]
+            kept_items = new_attributes.get(name, {}).items()
+            attributes |= {
+                key: value
+                for key, value in kept_items
+                if key not in attributes and key not in deleted_names
+            }
         if (private_attributes := self._read_other_attributes().get(PRIVATE_SLOT)) is not None:
             private_attributes.update(fields["private_attributes"])
         for name in fields["deleted_names"] & self._list_attribute_names():
@@ -47,7 +58,16 @@ class DeclaredState:
         return self.value if self._is_mapping else getattr(self.value, "__dict__", {})
 
     def _list_attribute_names(self) -> set[str]:
-        return {*getattr(self.value, "__dict__", ()), *self._read_other_attributes()}
+        nested_names = (name for it in self._get_attribute_dicts().values() for name in it)
+        return {*getattr(self.value, "__dict__", ()), *self._read_other_attributes(), *nested_names}
+
+    def _get_attribute_dicts(self) -> dict[str, dict[str, Any]]:
+        """Return the dicts in which the object's class keeps attributes, by their own names."""
+        modules = {base.__module__.partition(".")[0] for base in type(self.value).__mro__}
+        names = (name for module, name in ATTRIBUTE_DICT_NAMES.items() if module in modules)
+        return {
+            name: it for name in names if isinstance(it := getattr(self.value, name, None), dict)
+        }
 
     def _read_other_attributes(self) -> dict[str, Any]:
         """Return the attributes that are not among the items."""

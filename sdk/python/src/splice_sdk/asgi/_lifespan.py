@@ -18,7 +18,11 @@ class Lifespan(HostedOwner):
 
     async def run_startup(self) -> None:
         self._task = self.start_task(self._run_application())
+        if subscriptions := self.instance.subscriptions:
+            subscriptions.startup_task = self._task
         await self._run_phase("lifespan.startup")
+        if subscriptions:
+            subscriptions.startup_task = None
 
     async def run_shutdown(self) -> None:
         if not self._task.done():

@@ -1,12 +1,14 @@
 """The types of ASGI 3, and the scope of a request."""
 
 from collections.abc import Awaitable, Callable, MutableMapping
-from typing import Any
+from typing import Any, cast
 from urllib.parse import unquote
 
 from .._types import HttpRequest
 
 RECOVERED_KEY = "splice.is_recovered"
+# In the request of an accepted WebSocket. Release 0.5.0 omits it.
+NEGOTIATED_SUBPROTOCOL_KEY = "negotiated_subprotocol"
 
 Scope = MutableMapping[str, Any]
 AsgiEvent = MutableMapping[str, Any]
@@ -45,6 +47,18 @@ def build_scope(scope_type: str, request: HttpRequest, state: dict[str, Any]) ->
         return scope | {"method": request["method"]}
     extensions: dict[str, Any] = {"websocket.http.response": {}}
     return scope | {"subprotocols": request["subprotocols"], "extensions": extensions}
+
+
+def narrow_subprotocols(request: HttpRequest, subprotocol: str | None) -> HttpRequest:
+    """Return the request that a restarted endpoint sees, which offers only `subprotocol`."""
+    offered = [subprotocol] if subprotocol else []
+    name = "sec-websocket-protocol"
+    headers = [it for it in request["raw_headers"] if it[0].lower() != name]
+    # Without a negotiated one, the header may carry something else, such as a token.
+    changes = (
+        {"subprotocols": offered, "raw_headers": [*headers, (name, subprotocol)]} if offered else {}
+    )
+    return cast(HttpRequest, {**request, **changes, NEGOTIATED_SUBPROTOCOL_KEY: subprotocol})
 
 
 def parse_address(address: str) -> tuple[str, int]:

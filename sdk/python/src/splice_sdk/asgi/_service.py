@@ -19,6 +19,7 @@ from ._host import HostedOwner
 from ._lifespan import Lifespan
 from ._request import Request
 from ._transfer import ROLLOUT_OPTION, Transfer
+from ._unmanaged_subscriptions import check_no_subscription
 from ._websocket import WebSocket
 
 ERROR_CLOSE_CODES = {"message_too_large": 1009, "protocol_error": 1002}
@@ -96,6 +97,7 @@ class AsgiService(Service):
         return self._transfer.restore_part(key, part)
 
     async def snapshot(self) -> bytes:
+        self._check_subscriptions()
         self.host.set_current(False)
         return await self._transfer.take_snapshot()
 
@@ -104,6 +106,7 @@ class AsgiService(Service):
 
     async def handle_drain(self) -> None:
         """Stop new work, so that overlapping work ends. Slow handlers stop messages too."""
+        self._check_subscriptions()
         instance = self.host.instance
         self._holds_requests = True
         await wait_for_current_holds(instance)
@@ -135,6 +138,10 @@ class AsgiService(Service):
             if reason != "moved":
                 raise
             logger.exception("the lifespan's shutdown failed")
+
+    def _check_subscriptions(self) -> None:
+        if not self.host.instance.subscriptions:
+            check_no_subscription(ROLLOUT_OPTION)
 
     def _start_request(self, stream: int, head: HttpRequest, body: bytes | None) -> None:
         """An upgrade has no `body`."""

@@ -10,7 +10,14 @@ from .._state import Hold, logger
 from .._types import HttpRequest, Message
 from ._host import Host, HostedOwner
 from ._response import Response
-from ._scope import RECOVERED_KEY, AsgiEvent, ClientDisconnectedError, build_scope
+from ._scope import (
+    NEGOTIATED_SUBPROTOCOL_KEY,
+    RECOVERED_KEY,
+    AsgiEvent,
+    ClientDisconnectedError,
+    build_scope,
+    narrow_subprotocols,
+)
 from ._window import REQUEST_BYTES, SendWindow
 
 # Reading is paused while the inbox is above this size. Each message counts as a little more.
@@ -210,7 +217,10 @@ class WebSocket(HostedOwner):
 
     async def _send_event(self, event: AsgiEvent) -> None:
         event_type = event["type"]
-        if self.is_staged or (self.is_recovered and event_type == "websocket.accept"):
+        if self.is_recovered and event_type == "websocket.accept":
+            self._check_subprotocol(event.get("subprotocol"))
+            return
+        if self.is_staged:
             return
         if self.is_closed:
             self._check_closed_send()
@@ -228,11 +238,21 @@ class WebSocket(HostedOwner):
         elif event_type == "websocket.accept":
             headers = event.get("headers") or ()
             self._context.accept_websocket(self.stream, event.get("subprotocol"), headers)
+            self.request = narrow_subprotocols(self.request, event.get("subprotocol"))
             self._mark_dirty()
             self.is_accepted = True
         else:
             self._refusal = self._refusal or Response(self._context, self.stream, self.window)
             await self._refusal.send_event(event)
+
+    def _check_subprotocol(self, subprotocol: str | None) -> None:
+        """The error ends the restarted endpoint, which refuses the rollout."""
+        negotiated = self.request.get(NEGOTIATED_SUBPROTOCOL_KEY, subprotocol)
+        if (subprotocol or None) != (negotiated or None):
+            raise RuntimeError(
+                f"{self.describe()} accepts the subprotocol {subprotocol!r}, "
+                f"but its client has negotiated {negotiated!r}"
+            )
 
     def _check_closed_send(self) -> None:
         """An endpoint learns of the close from `receive`, unless it is slow to call that.

@@ -1,9 +1,12 @@
 """The one connection on which a process subscribes to a Redis server."""
 
 import asyncio
+import contextlib
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
+from redis import ConnectionError as RedisConnectionError
 from redis import RedisError, ResponseError
 from redis.asyncio import Connection, ConnectionPool, SSLConnection, UnixDomainSocketConnection
 
@@ -20,6 +23,14 @@ ADDRESS_KEYS = ("host", "port", "path", "username", "password", "credential_prov
 
 # The class of the connection, and its arguments.
 Address = tuple[type[Any], tuple[tuple[str, object], ...]]
+ReplyHandler = Callable[[Exception | None], None]
+
+
+def create_unawaited_future() -> "asyncio.Future[None]":
+    """Its exception is not logged if nobody waits for it."""
+    future = asyncio.get_running_loop().create_future()
+    future.add_done_callback(lambda _: future.exception())
+    return future
 
 
 def get_address(pool: ConnectionPool) -> Address | None:
@@ -41,24 +52,48 @@ class RedisSubscriber(Subscriber):
 
     def __init__(self, address: Address) -> None:
         super().__init__(address)
-        self._commands: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
-        # One for each command that has no reply yet.
-        self._replies: deque[asyncio.Future[None] | None] = deque()
+        self._commands: list[tuple[str, bytes]] = []
+        self._has_commands = asyncio.Event()
+        # One for each command that has no reply yet. It runs before the next message.
+        self._reply_handlers: deque[ReplyHandler] = deque()
+        # Set while it is established.
+        self._connection: Any = None
+        self._connection_attempt = create_unawaited_future()
         self._silent_interval_count = 0
         self._publisher = self._create_connection()
         self._task = asyncio.Task(self._run_connections())
 
     def send_subscribe(self, topic: Topic) -> "asyncio.Future[None]":
-        reply = asyncio.get_running_loop().create_future()
-        reply.add_done_callback(lambda _: reply.exception())  # Nobody may wait for it.
-        self._queue_command(f"{topic.kind}subscribe", topic.name, reply)
+        reply = create_unawaited_future()
+        self._queue_command(
+            f"{topic.kind}subscribe",
+            topic.name,
+            lambda error: reply.set_exception(error) if error else reply.set_result(None),
+        )
         return reply
 
     def send_unsubscribe(self, topic: Topic) -> None:
-        self._queue_command(f"{topic.kind}unsubscribe", topic.name, None)
+        self._queue_command(f"{topic.kind}unsubscribe", topic.name, lambda _: None)
 
-    def send_ping(self) -> None:
-        self._queue_command("ping", b"splice", None)
+    def send_ping(self, handle_reply: Callable[[bool], None] = lambda _: None) -> None:
+        """`handle_reply` gets whether the broker has answered, if only with a refusal."""
+        self._queue_command(
+            "ping",
+            b"splice",
+            lambda error: handle_reply(not error or isinstance(error, ResponseError)),
+        )
+
+    async def wait_for_connection(self) -> None:
+        """Raise the error of the next attempt, unless the connection is established."""
+        if not self._connection:
+            await asyncio.shield(self._connection_attempt)
+
+    async def flush_commands(self) -> None:
+        """Write the queued commands. The task that reads the replies handles a failure."""
+        if self._commands and (connection := self._connection) and connection.is_connected:
+            commands, self._commands = self._commands, []
+            with contextlib.suppress(RedisError, OSError):
+                await connection.send_packed_command(connection.pack_commands(commands), False)
 
     async def publish_message(self, topic: Topic, payload: bytes = b"") -> int:
         try:
@@ -80,18 +115,20 @@ class RedisSubscriber(Subscriber):
             socket_connect_timeout=CONNECT_TIMEOUT_S,
         )
 
-    def _queue_command(self, name: str, topic: bytes, reply: "asyncio.Future[None] | None") -> None:
-        self._commands.put_nowait((name, topic))
-        self._replies.append(reply)
+    def _queue_command(self, name: str, topic: bytes, handle_reply: ReplyHandler) -> None:
+        self._commands.append((name, topic))
+        self._reply_handlers.append(handle_reply)
+        self._has_commands.set()
 
     async def _run_connections(self) -> None:
         while True:
             connection = self._create_connection()
             try:
                 await connection.connect()
-                self.is_disconnected = False
+                self.is_disconnected, self._connection = False, connection
+                self._connection_attempt.set_result(None)
                 async with asyncio.TaskGroup() as group:
-                    group.create_task(self._write_commands(connection))
+                    group.create_task(self._write_commands())
                     group.create_task(self._check_health())
                     await self._read_replies(connection)
             except* (RedisError, OSError) as errors:
@@ -103,10 +140,15 @@ class RedisSubscriber(Subscriber):
     def _handle_error(self, error: Exception) -> None:
         if not self.is_disconnected:
             logger.warning("the connection of the Redis subscriptions has failed: %s", error)
-        self.handle_disconnect()
-        for reply in filter(None, self._replies):
-            reply.set_exception(error)
-        self._commands, self._replies = asyncio.Queue(), deque()
+        if not isinstance(error, RedisError):
+            error = RedisConnectionError(str(error))
+        if not self._connection_attempt.done():
+            self._connection_attempt.set_exception(error)
+        self._connection, self._connection_attempt = None, create_unawaited_future()
+        self.handle_disconnect(error)
+        for handle_reply in list(self._reply_handlers):
+            handle_reply(error)
+        self._commands, self._reply_handlers = [], deque()
         for topic in self.subscriptions:
             self.subscriptions[topic] = self.send_subscribe(topic)
 
@@ -119,9 +161,10 @@ class RedisSubscriber(Subscriber):
             await asyncio.sleep(PING_INTERVAL_S)
         raise TimeoutError(f"{MAX_UNANSWERED_PING_COUNT} PING commands had no reply")
 
-    async def _write_commands(self, connection: Any) -> None:
-        while True:
-            await connection.send_command(*await self._commands.get(), check_health=False)
+    async def _write_commands(self) -> None:
+        while await self._has_commands.wait():
+            self._has_commands.clear()
+            await self.flush_commands()
 
     async def _read_replies(self, connection: Any) -> None:
         while True:
@@ -129,14 +172,12 @@ class RedisSubscriber(Subscriber):
                 response = await connection.read_response()
             except ResponseError as error:
                 self._silent_interval_count = 0
-                if reply := self._replies.popleft():
-                    reply.set_exception(error)
+                self._reply_handlers.popleft()(error)
                 continue
             self._silent_interval_count = 0
             # Without a subscription, the reply to PING is no array.
             if not isinstance(response, list) or not response[0].endswith(b"message"):
-                if reply := self._replies.popleft():
-                    reply.set_result(None)
+                self._reply_handlers.popleft()(None)
             elif response[0] == b"message" or not response[-2].startswith(MARKER_PREFIX):
                 kind = response[0].removesuffix(b"message").decode()
                 self.handle_message(Topic(kind, response[1]), response)
