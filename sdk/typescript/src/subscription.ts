@@ -95,6 +95,8 @@ export class Subscription<Message = unknown> {
       this.#handleMarker?.();
       return;
     }
+    // A pattern can match the markers of other services.
+    if (channel.startsWith(MARKER_CHANNEL_PREFIX)) return;
     if (this.#move) this.#move.hasMessages = true;
     if (this.#mode === "delivering") this.#deliverMessage(channel, message);
     else if (this.#mode === "buffering") this.#buffer.push([channel, message]);

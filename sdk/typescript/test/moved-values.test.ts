@@ -89,6 +89,31 @@ testPrograms(WS_PRELUDE, {
       'rooms.get("a").settings === state.settings',
     ],
   ),
+  "a buffer or date of a part and a socket stays one object": buildCase(
+    `Object.assign(socket, addRoom("a", { board: Uint8Array.of(1), start: new Date(5) }));`,
+    [
+      'socket.board === rooms.get("a").board && socket.board[0] === 1',
+      'socket.start === rooms.get("a").start && +socket.start === 5',
+    ],
+  ),
+  "two views of one buffer in a part and a socket refuse a rollout": buildCase(
+    `socket.row = addRoom("a", { board: new Uint8Array(8) }).board.subarray(4);`,
+    ['socket.row.buffer === rooms.get("a").board.buffer'],
+    /through two views/,
+  ),
+  "an object of several parts stays one object in the instances that restore creates": {
+    source: `
+      class Table { constructor({ jackpot }) { this.jackpot = jackpot; } }
+      const jackpot = { amount: 0 };
+      const tables = new Map(["a", "b"].map((name) => [name, new Table({ jackpot })]));
+      const parts = new Parts({ list: () => tables.keys(), snapshot: (name) => ({ ...tables.get(name) }), restore: (name, fields) => tables.set(name, new Table(fields)) });
+      wss.on("connection", (socket) => socket.on("message", () => {
+        socket.send(String(tables.get("a").jackpot === tables.get("b").jackpot));
+      }));
+      await serve({ parts });`,
+    messages: ["get", "get"],
+    expected: ["true"],
+  },
   "frozen and sealed objects keep their references": buildCase(
     `state.rules = Object.freeze({ game: state });
     socket.limits = Object.seal([1]);

@@ -1,7 +1,7 @@
 // What an adapter does with a connection's listeners and unfinished work in a rollout.
 
 import assert from "node:assert/strict";
-import { on } from "node:events";
+import { on, once } from "node:events";
 import { createServer, type Server } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -80,6 +80,50 @@ test("a connection listener that loops over the messages refuses a rollout, and 
   assert.deepEqual(client.takeMessages(), ["a"]);
   assert.match(tester.refusals[0], /a listener of "connection" on .* has not finished/);
 });
+
+test("a running listener of a closed socket refuses rollouts at any age", async (context) => {
+  let endListener = () => {};
+  const tester = await listenWith((socket) =>
+    socket.on("close", () => new Promise<void>((resolve) => (endListener = resolve))),
+  );
+  await tester.closeStream(await sendMessages(tester));
+  const readClock = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => readClock() + 3_600_000);
+  tester.refusals.length = 0;
+  await tester.moveService();
+  assert.match(tester.refusals[0], /a listener of "close" on .* has not finished/);
+  endListener();
+  await tester.moveService();
+  assert.equal(tester.refusals.length, 1);
+});
+
+test("a listener that awaits a message of its closed socket refuses no rollout", async () => {
+  const tester = await listenWith((socket) => socket.on("close", () => once(socket, "message")));
+  await tester.closeStream(await sendMessages(tester));
+  await tester.moveService();
+  assert.deepEqual(tester.refusals, []);
+});
+
+for (const isDeclined of [false, true]) {
+  test(`a replay keeps the subprotocol or is refused, with isDeclined=${isDeclined}`, async () => {
+    let selectProtocol = (_: Set<string>) => "text.v1";
+    const tester = await startTester((sockets, server) => {
+      sockets.options.handleProtocols = (offer) => selectProtocol(offer);
+      server.on("upgrade", (request, connection, head) =>
+        sockets.handleUpgrade(request, connection, head, (socket) =>
+          socket.on("message", () => socket.send(socket.protocol)),
+        ),
+      );
+    }, true);
+    const headers = { "sec-websocket-protocol": "text.v1, json.v2" };
+    const client = await tester.connectWebSocket("/", headers);
+    selectProtocol = (offer) => (isDeclined || offer.has("json.v2") ? "json.v2" : "text.v1");
+    await tester.moveService();
+    await tester.sendMessage(client, "");
+    assert.deepEqual(client.takeMessages(), ["text.v1"]);
+    assert.match(`${tester.refusals}`, isDeclined ? /subprotocol "text.v1"/ : /^$/);
+  });
+}
 
 test("the application's upgrade listener runs again, and knows a recovered request", async () => {
   let loginCount = 0;
@@ -178,6 +222,32 @@ test("hooks, parts and timers carry state that is not plain data", async () => {
   const client = await sendMessages(tester, "a", "b", "a");
   await tester.advanceTime(5000);
   assert.deepEqual([client.takeMessages(), tester.refusals], [["a a b"], []]);
+});
+
+test("a new program's initial timer runs once, beside the old program's", async () => {
+  let isNewProgram = false;
+  const tester = await startTester((sockets) => {
+    const report = (text: string) => sockets.clients.forEach((it) => void it.send(text));
+    const timers = new Timers({ endRound: report, reportIdle: report });
+    const state = isNewProgram
+      ? {
+          cleared: timers.set("reportIdle", 500, "cleared"),
+          kept: timers.set("reportIdle", 2000, "idle"),
+        }
+      : {};
+    sockets.on("connection", (socket) =>
+      socket.on("message", () =>
+        isNewProgram ? timers.clear(state.cleared) : timers.set("endRound", 1000, "round"),
+      ),
+    );
+    return { state, timers };
+  });
+  const client = await sendMessages(tester, "");
+  isNewProgram = true;
+  await tester.moveService();
+  await tester.sendMessage(client, "");
+  await tester.advanceTime(60_000);
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["round", "idle"], []]);
 });
 
 test("a send's callback waits for the client, and bufferedAmount counts what waits", async () => {

@@ -12,6 +12,7 @@ import { io as connect, type Socket } from "socket.io-client";
 import { createSocketIoService } from "splice-sdk/socket.io";
 import { ServiceTester, type TesterOptions } from "splice-sdk/testing";
 
+import { RedisRelay } from "../src/adapters/socket-io/redis-relay.js";
 import { MovingProxy } from "./moving-proxy.js";
 
 type Callback = (error: Error | null, isAllowed: boolean) => void;
@@ -129,15 +130,33 @@ test("an acknowledgement that the client awaits completes", async (context) => {
     io.on("connection", (socket) => {
       socket.on("async", async (acknowledge) => acknowledge(await setTimeout(600, "async")));
       socket.on("timer", (acknowledge) => void setTimeout(20, "timer").then(acknowledge));
+      socket.on("rest", (...values) => void setTimeout(700, "rest").then(values[0]));
       socket.on("ignore", () => {});
     });
   });
   const socket = connectClient();
   assert.equal(await socket.emitWithAck("async"), "async");
   assert.equal(await socket.emitWithAck("timer"), "timer");
-  // A listener without a parameter for the callback never calls it.
+  assert.equal(await socket.timeout(30_000).emitWithAck("rest"), "rest");
+  // A listener that drops the callback never calls it.
   socket.emit("ignore", () => {});
   assert.equal(await socket.emitWithAck("timer"), "timer");
+});
+
+test("a session keeps the heartbeat interval of its handshake", async () => {
+  let pingInterval = 1000;
+  const tester = await ServiceTester.start(
+    (context) => createSocketIoService(context, new Server({ pingInterval })),
+    { comparesOutput: false },
+  );
+  const client = await joinNamespace(tester);
+  pingInterval = 600_000;
+  await tester.moveService();
+  for (let index = 0; index < 2; index++) {
+    await tester.advanceTime(1500);
+    assert.deepEqual(client.takeMessages(), ["2"]);
+    await tester.sendMessage(client, "3");
+  }
 });
 
 test("an aborted rollout keeps a client that awaits an acknowledgement", async () => {
@@ -246,6 +265,33 @@ test("an adapter for several servers that has no cut starts, and refuses moves",
   const tester = await startTester(() => {}, { adapter: ShardedAdapter });
   await joinNamespace(tester);
   assert.match(`${tester.refusals.pop()}`, /input from other servers \(ShardedAdapter\)/);
+});
+
+test("a rollout waits for the broadcasts that Redis has not confirmed", async () => {
+  const events: string[] = [];
+  const tester = await ServiceTester.start(
+    (context) => {
+      const state = {
+        get isRead() {
+          return events.push("snapshot") > 0;
+        },
+      };
+      const service = createSocketIoService(context, new Server(), { state });
+      const pubClient = { ping: () => setTimeout(20).then(() => events.push("confirmed")) };
+      const flushPublications = RedisRelay.prototype.flushPublications.bind({
+        main: { pubClient },
+      });
+      const ignore = () => {};
+      const redisRelay = new Proxy(
+        { flushPublications, problem: undefined },
+        { get: (relay, name) => (name in relay ? Reflect.get(relay, name) : ignore) },
+      );
+      return Object.assign(service, { redisRelay });
+    },
+    { comparesOutput: false },
+  );
+  await tester.moveService();
+  assert.deepEqual(events.slice(0, 2), ["confirmed", "snapshot"]);
 });
 
 test("a Redis adapter that cannot unsubscribe starts, and refuses moves", async () => {

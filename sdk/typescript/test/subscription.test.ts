@@ -162,6 +162,14 @@ test("a move that is aborted during handleFreeze does not go on to the cut", asy
   assert.deepEqual(broker.handled, ["0"]);
 });
 
+test("a pattern gets no marker of another service", async () => {
+  const broker = new Broker();
+  await (await broker.createInstance()).activateService(1);
+  broker.subscriptions[0].pushMessage("splice-marker-other", "marker");
+  broker.publishNumber();
+  assert.deepEqual(broker.handled, ["0"]);
+});
+
 test("a marker does not wait behind a slow command of the Redis publisher", async () => {
   const subscriber = Object.assign(new EventEmitter(), { subscribe() {}, async publish() {} });
   const publish = async (...values: string[]) => subscriber.emit("messageBuffer", ...values);

@@ -215,6 +215,7 @@ export abstract class AdapterService<Connections> implements Service {
   async restore(bytes: Buffer): Promise<void> {
     const { state = {}, restore } = this.options;
     let movedState = {};
+    let mergedParts: object[] = [];
     let hookValue: [unknown] | undefined;
     const snapshot = deserializeValue<Snapshot<Connections>>(bytes, (copy, replacements) => {
       if (copy.version !== SNAPSHOT_VERSION)
@@ -223,8 +224,9 @@ export abstract class AdapterService<Connections> implements Service {
       // If `snapshot` has returned `state` itself, `restore` gets the copy, and may refill from it.
       hookValue = copy.hookValue?.[0] === movedState ? [movedState] : copy.hookValue;
       replacements.set(movedState, state);
-      this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements);
+      mergedParts = this.#parts?.aliases.mergeAliases(copy.aliases ?? [], replacements) ?? [];
     });
+    if (mergedParts.length > 0) await this.#parts?.restoreAgain(mergedParts);
     const { omissions = [] } = snapshot;
     // Such a source hands over without the option, but its own target would have checked these.
     const [variable] = snapshot.variables?.modules ?? [];

@@ -49,6 +49,28 @@ export function listContainers(root: object): object[] {
   return [...containers];
 }
 
+/** Returns the containers that `root` reaches, and then their leaves, in the same order for a copy. */
+export function listObjects(root: object): object[] {
+  const containers = listContainers(root);
+  const leaves = new Set<object>();
+  for (const container of containers) {
+    for (const child of listChildren(container))
+      if (typeof child === "object" && child !== null && isLeaf(child)) leaves.add(child);
+  }
+  return [...containers, ...leaves];
+}
+
+/** Gives `target` the value of `source`, which is a leaf of the same kind and length. */
+export function assignLeaf(target: object, source: object): void {
+  const getBytes = (it: object) =>
+    ArrayBuffer.isView(it)
+      ? new Uint8Array(it.buffer, it.byteOffset, it.byteLength)
+      : new Uint8Array(it as ArrayBuffer);
+  if (target instanceof Date) target.setTime((source as Date).getTime());
+  else if (target instanceof RegExp) target.lastIndex = (source as RegExp).lastIndex;
+  else getBytes(target).set(getBytes(source));
+}
+
 export function copyContainer(container: object): object {
   if (types.isMap(container)) return new Map(container);
   if (types.isSet(container)) return new Set(container);

@@ -148,7 +148,7 @@ export class HttpConnection extends Duplex {
     if (this.phase === "head") this.output.flushText().respond(this.stream, status);
     if (this.phase === "body") this.output.flushText().reset(this.stream);
     if (this.phase !== "detached") this.abandonRequest();
-    this.#endReplay(`gets status ${status} on the target`);
+    this.endReplay(`gets status ${status} on the target`);
   }
 
   /** Tells the application that the client has left. */
@@ -202,7 +202,7 @@ export class HttpConnection extends Duplex {
     if (!this.#pendingProperties) return;
     this.restoreHead();
     if (isSessionReplaced(this.message, this.#pendingProperties))
-      this.#endReplay(
+      this.endReplay(
         "has an HTTP session that its request's cookie does not load from an external store",
       );
     const missingInstances = applyProperties(this.message, this.#pendingProperties);
@@ -226,10 +226,10 @@ export class HttpConnection extends Duplex {
 
   finishReplay(): void {
     const name = this.reapplyProperties();
-    this.#endReplay(name && `has the request property "${name}", which cannot move`);
+    this.endReplay(name && `has the request property "${name}", which cannot move`);
   }
 
-  #endReplay(problem?: string): void {
+  endReplay(problem?: string): void {
     const handleEnd = this.#handleReplayEnd;
     this.#handleReplayEnd = undefined;
     handleEnd?.(problem);
@@ -268,7 +268,7 @@ export class HttpConnection extends Duplex {
   override _write(chunk: Buffer, _: string, callback: (error?: Error) => void): void {
     let body = chunk;
     const status = this.#handleReplayEnd && /^HTTP\/1\.1 ([2-5]\d\d)/.exec(`${chunk}`)?.[1];
-    if (status) this.#endReplay(`gets status ${status} on the target`);
+    if (status) this.endReplay(`gets status ${status} on the target`);
     try {
       if (this.phase === "head") body = this.#writeHead(chunk);
     } catch (error) {
@@ -290,7 +290,7 @@ export class HttpConnection extends Duplex {
 
   /** Closing the socket ends a response that was written directly, and truncates any other. */
   #endStream(): void {
-    this.#endReplay("is closed by the target's upgrade listener");
+    this.endReplay("is closed by the target's upgrade listener");
     if (this.phase === "detached") return;
     const context = this.output.flushText();
     if (this.phase === "body" && !this.#hasResponseObject) context.finish(this.stream);

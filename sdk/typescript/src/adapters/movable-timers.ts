@@ -1,5 +1,7 @@
 /** Timers that move, because they name their handler. */
 
+import { createHash } from "node:crypto";
+
 import type { Context } from "../context.js";
 import { MoveRefusedError } from "../holds.js";
 import { checkType } from "../values.js";
@@ -7,19 +9,26 @@ import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import { checkValue } from "./value-graph.js";
 import type { PendingWork } from "./work/pending-work.js";
 
+/** The ids of the timers that a program sets at its start. No counter reaches it. */
+const FIRST_INITIAL_ID = 2 ** 48;
+
 type Entry = [name: string, values: unknown[]];
 
 export interface TimersRecord {
   nextId: number;
   entries: Map<number, Entry>;
+  /** The initial timers of this program and its predecessors. Release 0.5.0 omits it. */
+  initialIds?: Set<number>;
 }
 
 /** Pass it as the option `timers`. Without an adapter, it uses `setTimeout`. */
 export class Timers<Handlers extends Record<string, (...values: never[]) => unknown>> {
   #record: TimersRecord = { nextId: 1, entries: new Map() };
+  /** Until the restore or the activation: how many timers each handler has had. */
+  #initialCounts? = new Map<string, number>();
   #context?: Context;
-  /** By id, the timers that were set without an adapter. */
-  #localTimers = new Map<number, { timer: NodeJS.Timeout; deadline: number }>();
+  /** By id, the timers that were set without an adapter, or at the start. */
+  #localTimers = new Map<number, { timer?: NodeJS.Timeout; deadline: number }>();
 
   constructor(private readonly handlers: Handlers) {}
 
@@ -32,13 +41,14 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
     checkType(this.handlers[name], "function", `the timer handler ${name}`);
     checkType(delayMs, "number", "delayMs");
     checkValue(values, { name: `the values of timer ${name}`, allowsGetters: () => true });
-    const id = this.#record.nextId++;
-    if (this.#context) this.#context.setTimer(FIRST_APPLICATION_KEY + id, delayMs);
+    const id = this.#createId(name);
+    if (!this.#initialCounts) this.#context?.setTimer(FIRST_APPLICATION_KEY + id, delayMs);
     else {
-      const timer = setTimeout(() => {
+      const callHandler = () => {
         this.clear(id);
         this.handlers[name](...(values as never[]));
-      }, delayMs);
+      };
+      const timer = this.#context ? undefined : setTimeout(callHandler, delayMs);
       this.#localTimers.set(id, { timer, deadline: performance.now() + delayMs });
     }
     this.#record.entries.set(id, [name, values]);
@@ -51,7 +61,7 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
     if (!this.#localTimers.delete(id)) this.#context?.cancelTimer(FIRST_APPLICATION_KEY + id);
   }
 
-  /** @internal The timers so far are part of the initial state, which a restore replaces. */
+  /** @internal The timers so far are initial ones, which wait for the activation. */
   attachContext(context: Context): void {
     this.#context = context;
     for (const { timer } of this.#localTimers.values()) clearTimeout(timer);
@@ -59,6 +69,8 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
 
   /** @internal */
   startInitialTimers(): void {
+    if (this.#initialCounts) this.#record.initialIds = new Set(this.#localTimers.keys());
+    this.#initialCounts = undefined;
     for (const [id, { deadline }] of this.#localTimers) {
       this.#context?.setTimer(FIRST_APPLICATION_KEY + id, deadline - performance.now());
     }
@@ -85,7 +97,24 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
       const cause = `a timer is pending for the handler ${name}, which the target lacks`;
       if (!this.handlers[name]) throw new MoveRefusedError(cause);
     }
-    this.#record = record;
-    this.#localTimers.clear();
+    // An initial timer that no earlier program has had belongs to the new code, and so stays.
+    const { initialIds = new Set(this.#localTimers.keys()) } = record;
+    for (const [id, entry] of this.#record.entries) {
+      if (initialIds.has(id)) this.#localTimers.delete(id);
+      else record.entries.set(id, entry);
+      initialIds.add(id);
+    }
+    this.#record = { ...record, initialIds };
+    this.#initialCounts = undefined;
+  }
+
+  /** An initial timer has the same id in each program that sets it, and no other timer has that id. */
+  #createId(name: string): number {
+    if (!this.#initialCounts) return this.#record.nextId++;
+    const index = this.#initialCounts.get(name) ?? 0;
+    this.#initialCounts.set(name, index + 1);
+    return (
+      FIRST_INITIAL_ID + createHash("sha256").update(`${index} ${name}`).digest().readUIntBE(0, 6)
+    );
   }
 }

@@ -67,6 +67,11 @@ export class Parts<Value = unknown> {
     return this.hooks.restore(name, value);
   }
 
+  /** @internal The hook may have kept a reference to a copy that has since been merged. */
+  async restoreAgain(parts: object[]): Promise<void> {
+    for (const [name, value] of parts as [string, Value][]) await this.hooks.restore(name, value);
+  }
+
   #getKey(name: string): number {
     const index = this.#indexes.get(name) ?? this.#names.push(name) - 1;
     this.#indexes.set(name, index);

@@ -135,8 +135,8 @@ function interceptEvents(): void {
   });
   interceptMethod(Socket.prototype, "onevent", (socket, [{ id, data = [] }], { work }) => {
     const owner = getOwner(socket);
-    if (id !== undefined && id !== null) data.push(createAcknowledgement(socket, id, data));
     const name = data[0] as string;
+    if (id !== undefined && id !== null) data.push(createAcknowledgement(socket, id, name));
     if (socket._anyListeners) {
       for (const listener of [...socket._anyListeners])
         work.callListener(listener, socket, name, data, owner);
@@ -155,21 +155,15 @@ function interceptEvents(): void {
   });
 }
 
-/** Returns the callback that answers the client. A rollout waits for its call. */
-function createAcknowledgement(socket: InternalSocket, id: number, event: unknown[]): Callback {
+/** Returns the callback that answers the client. A rollout waits while it can be called. */
+function createAcknowledgement(socket: InternalSocket, id: number, name: string): Callback {
   const acknowledge = socket.ack(id);
-  if (!socket.connected) return acknowledge;
-  // Any client can ask for an acknowledgement of an event that has none. That must refuse nothing.
-  const isDeclared =
-    socket._anyListeners?.some(({ length }) => length > event.length) ||
-    socket.listeners(event[0] as string).some(({ length }) => length >= event.length);
+  const receiverCount =
+    socket.fns.length + (socket._anyListeners?.length ?? 0) + socket.listenerCount(name);
+  if (!socket.connected || receiverCount === 0) return acknowledge;
   const owner = getOwner(socket);
   const description = "an acknowledgement that the client awaits";
-  const endOperation = owner.work.startOperation(
-    owner,
-    description,
-    isDeclared ? "callback" : "optional",
-  );
+  const endOperation = owner.work.startOperation(owner, description, "callback");
   return (...answer) => {
     endOperation();
     acknowledge(...answer);

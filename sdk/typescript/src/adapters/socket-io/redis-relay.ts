@@ -144,6 +144,12 @@ export class RedisRelay {
     await waitWithTimeout(connections, REDIS_TIMEOUT_MS);
   }
 
+  /** The target publishes on another connection, so it would overtake what Redis lacks yet. */
+  async flushPublications(): Promise<void> {
+    if (!(await waitWithTimeout(callMethod(this.main.pubClient, "ping"), REDIS_TIMEOUT_MS)))
+      throw new Error(`Redis has not confirmed the broadcasts within ${REDIS_TIMEOUT_MS} ms`);
+  }
+
   snapshotRelay(): string | undefined {
     return this.#presence.clientId;
   }

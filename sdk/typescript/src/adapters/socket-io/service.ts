@@ -135,6 +135,11 @@ export class SocketIoService extends AdapterService<ServerSnapshot> {
     return super.handleDrain(move);
   }
 
+  override async snapshot(): Promise<Buffer> {
+    if (this.redisRelay) await this.redisRelay.flushPublications();
+    return super.snapshot();
+  }
+
   async handleStop(reason: StopReason): Promise<void> {
     await this.redisRelay?.stopRelay(reason === "moved");
   }

@@ -28,6 +28,12 @@ enum Packet {
   Base64Message = "b",
 }
 
+interface SessionLimits {
+  pingInterval: number;
+  pingTimeout: number;
+  maxHttpBufferSize: number;
+}
+
 export interface SessionRecord {
   /** The stream of the handshake. It is the key of the session's part and heartbeat timer. */
   key: number;
@@ -45,6 +51,8 @@ export interface SessionRecord {
   partialPacket: (string | Buffer)[];
   /** Numbers the sockets' ids in the test kit. */
   socketCount?: number;
+  /** What the handshake has told the client. Release 0.5.0 omits it. */
+  limits?: SessionLimits;
   isAwaitingPong?: boolean;
   /** A closed session remains until its client has polled the close, or its timer expires. */
   isClosed?: boolean;
@@ -69,6 +77,10 @@ export class Session extends EventEmitter implements Connection {
 
   get id(): string {
     return this.record.id;
+  }
+
+  get #limits(): SessionLimits {
+    return this.record.limits ?? this.engine.options;
   }
 
   get key(): number {
@@ -119,7 +131,7 @@ export class Session extends EventEmitter implements Connection {
     if (this.record.isClosed) return;
     this.#reportClose("forced close");
     if (this.record.webSocket || this.record.poll) this.terminate();
-    else this.#setHeartbeatTimer(this.engine.options.pingTimeout);
+    else this.#setHeartbeatTimer(this.#limits.pingTimeout);
   }
 
   /** Closes the transports. The stock client then fails its acknowledgements and reconnects. */
@@ -164,6 +176,7 @@ export class Session extends EventEmitter implements Connection {
       this.engine.options;
     const canUpgrade = allowUpgrades && !this.record.webSocket && transports.includes("websocket");
     const upgrades = canUpgrade ? ["websocket"] : [];
+    this.record.limits = { pingInterval, pingTimeout, maxHttpBufferSize };
     const handshake = { sid: this.id, upgrades, pingInterval, pingTimeout };
     this.#sendPacket(Packet.Open, JSON.stringify({ ...handshake, maxPayload: maxHttpBufferSize }));
     this.#setHeartbeatTimer(pingInterval);
@@ -182,7 +195,7 @@ export class Session extends EventEmitter implements Connection {
   }
 
   handlePost(stream: number, body: Buffer, headers: ResponseHeaders): void {
-    const isTooLarge = body.length > this.engine.options.maxHttpBufferSize;
+    const isTooLarge = body.length > this.#limits.maxHttpBufferSize;
     this.engine.output.flushText().respond(stream, isTooLarge ? 413 : 200, "ok", headers);
     if (isTooLarge) this.terminate();
     else for (const packet of body.toString().split(PACKET_SEPARATOR)) this.#handlePacket(packet);
@@ -202,7 +215,7 @@ export class Session extends EventEmitter implements Connection {
     const { webSocket, probe } = this.record;
     if (stream === probe?.stream) this.#handleProbeMessage(probe, message);
     else if (stream !== webSocket) return;
-    else if (Buffer.byteLength(message) > this.engine.options.maxHttpBufferSize) this.terminate();
+    else if (Buffer.byteLength(message) > this.#limits.maxHttpBufferSize) this.terminate();
     else if (typeof message === "string") this.#handlePacket(message);
     else this.#deliverData(Buffer.from(message));
   }
@@ -220,7 +233,7 @@ export class Session extends EventEmitter implements Connection {
     else if (record.isAwaitingPong || record.isClosed) this.terminate("ping timeout");
     else {
       record.isAwaitingPong = true;
-      this.#setHeartbeatTimer(this.engine.options.pingTimeout);
+      this.#setHeartbeatTimer(this.#limits.pingTimeout);
       this.#sendPacket(Packet.Ping);
     }
   }
@@ -237,7 +250,7 @@ export class Session extends EventEmitter implements Connection {
   #handlePong(): void {
     if (!this.record.isAwaitingPong || this.record.isClosed) return;
     this.record.isAwaitingPong = false;
-    this.#setHeartbeatTimer(this.engine.options.pingInterval);
+    this.#setHeartbeatTimer(this.#limits.pingInterval);
     this.emit("heartbeat");
   }
 

@@ -4,11 +4,18 @@ import { setImmediate } from "node:timers/promises";
 
 import { waitForBlockers } from "../../awaiting.js";
 import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
-import type { Operation, PendingWork } from "./pending-work.js";
+import { mayBeAbandoned, type Operation, type PendingWork } from "./pending-work.js";
+
+/** After this wait for work that may be abandoned, a garbage collection shows whether it is. */
+const COLLECTION_DELAY_MS = 50;
+const COLLECTION_INTERVAL_MS = 2000;
 
 export class MoveGate {
   /** Defined during the pause. */
   #pauseDeadline?: number;
+  /** When the next collection is due, if work that may be abandoned still blocks the transfer. */
+  #collectionTime = 0;
+  #isCollecting = false;
 
   constructor(
     private readonly work: PendingWork,
@@ -22,6 +29,7 @@ export class MoveGate {
     // The frameworks handle input a few ticks after its arrival.
     await setImmediate();
     const startTime = performance.now();
+    this.#collectionTime = startTime + COLLECTION_DELAY_MS;
     const listBlockers = () =>
       this.#listWork().filter((it) => needsClient(it) || it.startTime <= startTime);
     const cannotEnd = ({ kind }: Operation) =>
@@ -42,6 +50,7 @@ export class MoveGate {
 
   startPause(): void {
     this.#pauseDeadline = performance.now() + this.timeoutMs;
+    this.#collectionTime = performance.now() + COLLECTION_DELAY_MS;
   }
 
   endPause(): void {
@@ -63,8 +72,18 @@ export class MoveGate {
   }
 
   #listWork(): Operation[] {
-    const time = performance.now() - this.timeoutMs;
-    return this.work.listOperations().filter((it) => it.kind !== "optional" || it.startTime > time);
+    const operations = this.work.listOperations();
+    const isDue = performance.now() >= this.#collectionTime && !this.#isCollecting;
+    if (isDue && operations.some(mayBeAbandoned)) {
+      this.#isCollecting = true;
+      // Listing the operations has kept them alive until the end of this task.
+      setImmediate().then(() => {
+        this.work.collectAbandoned();
+        this.#collectionTime = performance.now() + COLLECTION_INTERVAL_MS;
+        this.#isCollecting = false;
+      });
+    }
+    return operations;
   }
 }
 
@@ -72,8 +91,7 @@ function needsClient({ kind }: Operation): boolean {
   return kind === "client" || kind === "permanent";
 }
 
-function describeBlockers(work: Operation[]): string | undefined {
-  const operations = work.filter(({ kind }) => kind !== "optional");
+function describeBlockers(operations: Operation[]): string | undefined {
   const first = operations.find(({ kind }) => kind === "permanent") ?? operations[0];
   if (!first) return;
   const verb = first.kind === "permanent" ? "cannot move" : "has not finished";

@@ -3,25 +3,27 @@
 import type { EventEmitter } from "node:events";
 
 import { isPending } from "../../awaiting.js";
+import { collectGarbage } from "./garbage.js";
 import { type Listener, Owner } from "./owner.js";
 
-/** An application that has not called a callback within this time is assumed never to call it. */
-const ABANDONED_CALLBACK_MS = 60_000;
+const PURGE_INTERVAL_MS = 10_000;
+const INERT_CONNECTION = { terminate() {}, interrupt() {} };
 
 /**
  * - "task" ends by itself, and "setup" is the task of a connection listener.
  * - "callback" ends when the application calls back, which it may never do.
- * - "optional" is a callback that the application may not know of, so it refuses no transfer.
  * - "client" ends only by a client's input, of which the pause has none.
  * - "permanent" lasts as long as its connection.
  */
-export type OperationKind = "task" | "setup" | "callback" | "optional" | "client" | "permanent";
+export type OperationKind = "task" | "setup" | "callback" | "client" | "permanent";
 
 export interface Operation {
   owner: Owner;
   description: string;
   kind: OperationKind;
   startTime: number;
+  /** The function that ends it. Once that is unreachable, no code of the operation can run. */
+  ending: WeakRef<() => void>;
 }
 
 /** A disconnect has ended the wait for an answer. The client may have got the event. */
@@ -31,11 +33,7 @@ export class AcknowledgementError extends Error {
 
 export class PendingWork {
   /** Owns what no client has caused, such as a timer's handler. */
-  readonly serviceOwner = new Owner(this, {
-    description: "the service",
-    terminate() {},
-    interrupt() {},
-  });
+  readonly serviceOwner = new Owner(this, { ...INERT_CONNECTION, description: "the service" });
   /** During a restore, takes a listener's error instead of closing its connection. */
   handleRecoveryError?: (owner: Owner, error: unknown) => void;
   /** Oldest first. */
@@ -79,14 +77,16 @@ export class PendingWork {
 
   /** Returns the function that ends the operation. */
   startOperation(owner: Owner, description: string, kind: OperationKind = "task"): () => void {
-    const operation = { owner, description, kind, startTime: performance.now() };
+    const endOperation = () => this.#removeOperation(operation);
+    const ending = new WeakRef(endOperation);
+    const operation: Operation = { owner, description, kind, startTime: performance.now(), ending };
     this.#purgeOperations(operation.startTime);
     this.#operations.add(operation);
     if (kind !== "task" && kind !== "setup") {
       owner.connectionOperations ??= new Set();
       owner.connectionOperations.add(operation);
     }
-    return () => this.#removeOperation(operation);
+    return endOperation;
   }
 
   /** Ends the operations that a closed connection no longer waits for. Its tasks go on. */
@@ -98,15 +98,33 @@ export class PendingWork {
 
   /** Returns the operations that a transfer now would lose. */
   listOperations(): Operation[] {
-    const now = performance.now();
-    for (const it of this.#operations) if (isAbandoned(it, now)) this.#removeOperation(it);
+    for (const it of this.#operations) {
+      if (mayBeAbandoned(it) && !it.ending.deref()) this.#removeOperation(it);
+    }
     return [...this.#operations];
+  }
+
+  /** Removes the operations that nothing can continue. It stalls the process for a collection. */
+  collectAbandoned(): void {
+    this.#detachClosedOwners();
+    collectGarbage();
+  }
+
+  /** A listener that awaits its closed socket is reachable through the owner, and only so. */
+  #detachClosedOwners(): void {
+    for (const operation of this.#operations) {
+      if (!operation.owner.isClosed) continue;
+      const { description } = operation.owner.connection;
+      operation.owner = new Owner(this, { ...INERT_CONNECTION, description });
+      operation.owner.isClosed = true;
+    }
   }
 
   /** Only a transfer lists the operations, so abandoned ones would otherwise accumulate. */
   #purgeOperations(now: number): void {
     if (now < this.#nextPurgeTime) return;
-    this.#nextPurgeTime = now + ABANDONED_CALLBACK_MS;
+    this.#nextPurgeTime = now + PURGE_INTERVAL_MS;
+    this.#detachClosedOwners();
     this.listOperations();
   }
 
@@ -123,8 +141,7 @@ export class PendingWork {
   }
 }
 
-/** A listener of a closed connection may await a message that never comes. */
-function isAbandoned({ owner, kind, startTime }: Operation, now: number): boolean {
-  const mayNeverEnd = kind === "callback" || kind === "optional" || owner.isClosed;
-  return mayNeverEnd && startTime < now - ABANDONED_CALLBACK_MS;
+/** Returns whether the application may have dropped what would end `operation`. */
+export function mayBeAbandoned({ owner, kind }: Operation): boolean {
+  return kind === "callback" || owner.isClosed;
 }

@@ -257,7 +257,20 @@ export class WebSocketService extends AdapterService<SocketProperties> {
         this.#entries.get(connection.stream)?.socket ?? this.#createSocket(server.options);
       socket._options = server.options;
       this.#upgradedSocket = socket;
+      const negotiatedProtocol = this.#entries.has(connection.stream)
+        ? socket._protocol
+        : undefined;
+      if (negotiatedProtocol !== undefined) {
+        // A replay offers only what the client already speaks.
+        const offer = new Set(negotiatedProtocol ? [negotiatedProtocol] : []);
+        values = values.map((value) => (value instanceof Set ? offer : value));
+        socket._protocol = "";
+      }
       const acceptSocket = (_: unknown, request: IncomingMessage) => {
+        if (negotiatedProtocol !== undefined && socket._protocol !== negotiatedProtocol) {
+          const name = JSON.stringify(negotiatedProtocol);
+          return connection.endReplay(`has the subprotocol ${name}, which the target declines`);
+        }
         const entry = { socket, server, needsReplay: server.options.noServer === true };
         this.#entries.set(connection.stream, entry);
         this.context.markDirty(connection.stream);
