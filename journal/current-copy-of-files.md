@@ -25,7 +25,11 @@ with its instance, its epoch, and whether it has served (`directory_labels.rs`).
 | Does a forced move to another host carry the files? | A transfer between agents | Not built. Agents have no listener, and control is no path for gigabytes. It is a recorded loss that names the directory. |
 
 A first design asked only whether the server had files when the takeover began. A Redis with snapshots has none until its final
-save, so a launch now waits for the old instance's exit report, for at most `file_host_timeout_ms` if no file is known.
+save, so a launch now waits for the old instance's exit report. Bounding that wait by `file_host_timeout_ms` was wrong:
+with a timeout of 0, a test's restart left a new file behind on a live host. The save timeout bounds it.
+
+The first version also cleaned up before it reported an exit, under a lock that the agent's watch needed. A stalled disk would have hidden crashes.
+The report now comes first and writes nothing, and the watch only queues its updates.
 
 `file_host_timeout_ms` is 45 s. That covers the reboot of a virtual machine, and not that of most physical ones. A longer default would
 keep every server with a log file down for minutes after a real host loss.

@@ -16,6 +16,7 @@ from websockets.sync.client import ClientConnection, connect
 
 from cluster import Cluster
 from differential.driver import run_redis
+from forwarded_server import get_service_directory
 from go_programs import TIMEOUT_S, LineClient, build_go_program
 from sidecar_commands import build_python_command, wrap_in_sidecar
 from splice_sdk._encoding import encode_frame
@@ -86,6 +87,13 @@ def test_rollout_needs_the_option_and_keeps_only_the_declared_state(service: Ser
     assert send_request(client) == "second 4 4 1"
     service.cluster.run_command("move", service.name)
     assert send_request(client) == "second 5 5 2"
+
+
+@pytest.mark.parametrize("service", ["go"], indirect=True)
+def test_new_program_finds_the_files_of_the_old_one(service: Service) -> None:
+    (get_service_directory(service.cluster, service.name) / "database").write_text("rows")
+    assert service.deploy_revision("second") is None
+    assert (get_service_directory(service.cluster, service.name) / "database").read_text() == "rows"
 
 
 def test_rollout_is_refused_while_a_handler_hangs(service: Service) -> None:

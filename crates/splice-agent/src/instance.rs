@@ -89,11 +89,11 @@ impl Supervisor {
         if self.has_service_finished() {
             self.host.reporter.send_report(AgentReport::Finished { instance_id: self.instance_id });
         }
-        let (directories, latest) =
-            (self.host.working_directories.clone(), self.assignment.borrow().clone());
-        drop(spawn_blocking(move || directories.finish_instance(&latest)).await);
         let Self { host, instance_id, mut assignment, log, .. } = self;
+        let (directories, latest) = (host.working_directories.clone(), assignment.borrow().clone());
+        directories.report_exit(&latest);
         host.reporter.send_report(AgentReport::Exited { instance_id, reason, cause: Some(cause) });
+        drop(spawn_blocking(move || directories.finish_instance(&latest)).await);
 
         // Until the exit is committed, the directory keeps a restarted agent from a second launch.
         while assignment.changed().await.is_ok() {}

@@ -21,7 +21,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use splice_api::{
     AgentInstance, AgentReport, Directive, DirectoryOrigin, DirectoryStatus, InstanceFiles,
@@ -52,7 +52,10 @@ pub(crate) struct WorkingDirectories {
     data_directory: DataDirectory,
     reporter: Arc<Reporter<AgentReport>>,
     /// The instances in the view that have not exited, by the path of their service's directory.
+    /// The lock is held during renames, so only a blocking thread may take it.
     users: Mutex<HashMap<PathBuf, Users>>,
+    /// What the next holder of that lock applies first.
+    updates: Mutex<Vec<(PathBuf, User, Update)>>,
     /// Notified when an instance exits, or its directive changes.
     changes: Notify,
 }
@@ -74,6 +77,14 @@ struct User {
     is_labelled: bool,
     /// A report on its files has been queued since the last change of its view.
     is_reported: bool,
+    /// It keeps the view that it had then, and only waits for its cleanup.
+    has_exited: bool,
+}
+
+enum Update {
+    Add { has_started: bool },
+    Change,
+    Exit,
 }
 
 /// The directory in which an instance runs.
@@ -88,36 +99,21 @@ enum Slot {
 impl WorkingDirectories {
     pub fn new(data_directory: DataDirectory, reporter: Arc<Reporter<AgentReport>>) -> Arc<Self> {
         let root = data_directory.services_path();
-        let (users, changes) = Default::default();
-        Arc::new(Self { root, data_directory, reporter, users, changes })
+        let (users, updates, changes) = Default::default();
+        Arc::new(Self { root, data_directory, reporter, users, updates, changes })
     }
 
     /// Starts to track an instance. One that `has_started` keeps the directory that it has on disk.
     pub fn add_instance(&self, instance: &AgentInstance, has_started: bool) {
-        let path = self.get_path(instance);
-        let mut all_users = self.users.lock();
-        let users = all_users.entry(path.clone()).or_default();
-        users.entry(instance.instance_id).or_insert_with(|| {
-            let user = User::new(instance);
-            User { slot: if has_started { user.find_slot(&path) } else { Slot::None }, ..user }
-        });
+        self.queue_update(instance, Update::Add { has_started });
     }
 
     pub fn update_instance(self: &Arc<Self>, instance: &AgentInstance) {
-        let path = self.get_path(instance);
-        let mut all_users = self.users.lock();
-        let Some(user) = all_users.get_mut(&path).and_then(|it| it.get_mut(&instance.instance_id))
-        else {
-            return;
-        };
-        let was_current = user.is_current();
-        (user.directive, user.files) = (instance.directive, instance.files);
-        (user.is_ready, user.is_reported) = (instance.pid.is_some(), false);
-        user.has_served |= user.is_current();
-        self.changes.notify_waiters();
-        if user.is_current() && !was_current {
-            let (directories, instance_id) = (self.clone(), instance.instance_id);
-            spawn_blocking(move || directories.check_instance(&path, instance_id));
+        self.queue_update(instance, Update::Change);
+        if User::new(instance).is_current() {
+            let (directories, path, id) =
+                (self.clone(), self.get_path(instance), instance.instance_id);
+            spawn_blocking(move || directories.check_instance(&path, id));
         }
     }
 
@@ -150,31 +146,34 @@ impl WorkingDirectories {
             let unsettled = users.iter().filter(|(_, it)| !it.is_labelled || it.lacks_report(true));
             unsettled.map(|(&id, _)| (path.clone(), id)).collect::<Vec<_>>()
         };
-        let instances: Vec<_> = self.users.lock().iter().flat_map(list_ids).collect();
+        let instances: Vec<_> = self.lock_users().iter().flat_map(list_ids).collect();
         instances.iter().for_each(|(path, instance_id)| self.check_instance(path, *instance_id));
     }
 
-    /// Reports what `instance` has left, and cleans up. All its processes must have exited.
+    /// Reports what `instance` has left. All its processes must have exited. It writes nothing, so
+    /// that a stalled disk does not delay the report of the exit.
+    pub fn report_exit(&self, instance: &AgentInstance) {
+        self.queue_update(instance, Update::Exit);
+        // A target may have been granted its move since the last view, so its status is no filter.
+        let Some(files) = instance.files.filter(|_| instance.directive != Directive::Retire) else {
+            return;
+        };
+        let (path, instance_id) = (self.get_path(instance), instance.instance_id);
+        let next_path = get_next_path(&path, instance_id);
+        let has_files = has_entries(if next_path.exists() { &next_path } else { &path });
+        if has_files != (files.status == DirectoryStatus::Current) {
+            let is_activated = self.has_activated(instance_id);
+            self.reporter.send_report(AgentReport::Files { instance_id, has_files, is_activated });
+        }
+    }
+
+    /// Cleans up after [`Self::report_exit`].
     pub fn finish_instance(&self, instance: &AgentInstance) {
         let (path, instance_id) = (self.get_path(instance), instance.instance_id);
         self.check_instance(&path, instance_id);
-        let mut all_users = self.users.lock();
+        let mut all_users = self.lock_users();
         let Some(users) = all_users.get_mut(&path) else { return };
         let Some(user) = users.remove(&instance_id) else { return };
-        // Control may have granted its move since the last view.
-        if let Some(directory) = user.get_directory(&path)
-            && user.files.is_some_and(|it| it.status != DirectoryStatus::Moved)
-        {
-            let has_files = has_entries(&directory);
-            let is_activated = self.has_activated(instance_id);
-            if has_files != user.has_status(DirectoryStatus::Current) {
-                self.reporter.send_report(AgentReport::Files {
-                    instance_id,
-                    has_files,
-                    is_activated,
-                });
-            }
-        }
         if let Err(error) = self.release_directory(&path, &user, users) {
             tracing::warn!(%error, ?path, "cannot archive or rename a working directory");
         }
@@ -205,10 +204,13 @@ impl WorkingDirectories {
     /// Returns `None` while an instance that must exit first has the directory.
     fn try_prepare(&self, instance: &AgentInstance, launch: &Launch) -> Result<Option<PathBuf>> {
         let (path, instance_id) = (self.get_path(instance), instance.instance_id);
-        let mut all_users = self.users.lock();
+        let mut all_users = self.lock_users();
         let users = all_users.get_mut(&path).context("the instance has ended")?;
         let mut user = *users.get(&instance_id).context("the instance has ended")?;
         ensure!(user.directive == Directive::Run, "stopped before it started");
+        if users.values().any(|it| it.has_exited) {
+            return Ok(None);
+        }
         let origin = user.get_origin(launch);
         let holder = users
             .values()
@@ -304,7 +306,7 @@ impl WorkingDirectories {
     }
 
     fn check_instance(&self, path: &Path, instance_id: InstanceId) {
-        let mut all_users = self.users.lock();
+        let mut all_users = self.lock_users();
         let Some(user) = all_users.get_mut(path).and_then(|it| it.get_mut(&instance_id)) else {
             return;
         };
@@ -359,6 +361,34 @@ impl WorkingDirectories {
         next.map_or(Ok(()), |next| promote_directory(path, next.label.instance_id, users))
     }
 
+    fn queue_update(&self, instance: &AgentInstance, update: Update) {
+        self.updates.lock().push((self.get_path(instance), User::new(instance), update));
+        self.changes.notify_waiters();
+    }
+
+    fn lock_users(&self) -> MutexGuard<'_, HashMap<PathBuf, Users>> {
+        let mut all_users = self.users.lock();
+        let updates = std::mem::take(&mut *self.updates.lock());
+        for (path, latest, update) in updates {
+            let instance_id = latest.label.instance_id;
+            let user = all_users.get_mut(&path).and_then(|users| users.get_mut(&instance_id));
+            match (update, user) {
+                (Update::Add { has_started }, None) => {
+                    let slot = if has_started { latest.find_slot(&path) } else { Slot::None };
+                    all_users.entry(path).or_default().insert(instance_id, User { slot, ..latest });
+                }
+                (Update::Change, Some(user)) if !user.has_exited => {
+                    (user.directive, user.files) = (latest.directive, latest.files);
+                    (user.is_ready, user.is_reported) = (latest.is_ready, false);
+                    user.has_served |= user.is_current();
+                }
+                (Update::Exit, Some(user)) => user.has_exited = true,
+                _ => {}
+            }
+        }
+        all_users
+    }
+
     fn is_standby(&self, user: &User) -> bool {
         self.data_directory.instance_path(user.label.instance_id).join(STANDBY_FILE_PATH).exists()
     }
@@ -388,13 +418,17 @@ impl WorkingDirectories {
     }
 
     async fn remove_expired(
-        &self,
+        self: &Arc<Self>,
         client: &ControlClient,
         unknown_since: &mut HashMap<ServiceId, Instant>,
         retention: Duration,
     ) -> Result<()> {
-        let mut unused = self.list_unused()?;
-        self.remove_leftovers().await?;
+        let directories = self.clone();
+        let list_unused = move || {
+            let unused = directories.list_unused()?;
+            directories.remove_leftovers().map(|()| unused)
+        };
+        let mut unused = spawn_blocking(list_unused).await??;
         let mut unknown = HashSet::new();
         for service_ids in unused.keys().collect::<Vec<_>>().chunks(MAX_IDS_PER_REQUEST) {
             let request = client.post(path::AGENT_UNKNOWN_SERVICES).json(&service_ids);
@@ -413,10 +447,10 @@ impl WorkingDirectories {
     }
 
     /// Finishes the removals that an earlier run of the agent has begun.
-    async fn remove_leftovers(&self) -> Result<()> {
+    fn remove_leftovers(&self) -> io::Result<()> {
         let mut paths = Vec::new();
         {
-            let all_users = self.users.lock();
+            let all_users = self.lock_users();
             remove_orphaned_labels(&self.root)?;
             for path in fs::read_dir(&self.root)?.flatten().map(|entry| entry.path()) {
                 let infix = path.file_stem().and_then(|it| Path::new(it).extension()?.to_str());
@@ -430,7 +464,8 @@ impl WorkingDirectories {
                 }
             }
         }
-        Ok(spawn_blocking(move || paths.iter().for_each(|it| remove_directory(it))).await?)
+        paths.iter().for_each(|it| remove_directory(it));
+        Ok(())
     }
 
     fn list_unused(&self) -> io::Result<HashMap<ServiceId, Vec<PathBuf>>> {
@@ -438,7 +473,7 @@ impl WorkingDirectories {
         let mut unused = HashMap::<_, Vec<_>>::new();
         for path in fs::read_dir(&self.root)?.flatten().map(|entry| entry.path()) {
             let service_id = path.extension().and_then(|it| it.to_str()?.parse().ok());
-            if let Some(service_id) = service_id.filter(|_| !self.users.lock().contains_key(&path))
+            if let Some(service_id) = service_id.filter(|_| !self.lock_users().contains_key(&path))
             {
                 unused.entry(service_id).or_default().push(path);
             }
@@ -462,6 +497,7 @@ impl User {
             has_served: false,
             is_labelled: false,
             is_reported: false,
+            has_exited: false,
         }
     }
 
@@ -514,7 +550,8 @@ impl User {
     }
 
     fn lacks_report(&self, has_files: bool) -> bool {
-        let status = self.files.filter(|_| !self.is_reported).map(|files| files.status);
+        let status =
+            self.files.filter(|_| !self.is_reported && !self.has_exited).map(|files| files.status);
         match status {
             Some(DirectoryStatus::Empty | DirectoryStatus::Candidate) => has_files,
             Some(DirectoryStatus::Current) => !has_files,

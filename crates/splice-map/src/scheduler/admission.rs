@@ -396,9 +396,12 @@ impl<'a> MovePlanner<'a, '_> {
         }
         if service.should_stay_with_files(record, &self.observation.map.cluster) {
             // The target of a takeover only tests the program, which any host can do.
+            let cluster = &self.observation.map.cluster;
+            let is_optional = service.files.get_required_host().is_none()
+                || service.plan_forced_takeover(record, cluster).is_some();
             match self.capacity.check_target(service, source_host, 0) {
-                Ok(_) if record.request.force && !record.failed_hosts.is_empty() => {}
-                Err(_) if record.request.force => {}
+                Ok(_) if is_optional && !record.failed_hosts.is_empty() => {}
+                Err(blocker) if is_optional && !blocker.is_budget() => {}
                 result => return result,
             }
         }

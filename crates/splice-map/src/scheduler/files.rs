@@ -69,10 +69,7 @@ impl<'a> Observation<'a> {
         match copy.has_files {
             true => self.may_return(&copy.host),
             // Its final save may be its first file.
-            false => {
-                self.is_agent_live(&copy.host)
-                    && !self.is_unheld_for(service, self.config.file_host_timeout_ms)
-            }
+            false => self.is_agent_live(&copy.host),
         }
     }
 

@@ -202,8 +202,10 @@ impl ServiceRecord {
             || record.uses_declared_state
             || self.plan_forced_takeover(record, cluster).is_some();
         // Without namespaces two servers would compete for one port.
-        self.get_holder().is_some_and(|holder| holder.moves_as_image)
-            && self.files.get_required_host().is_some()
+        cluster.is_version_6()
+            && self.get_holder().is_some_and(|holder| holder.moves_as_image)
+            // The first file of an adapter may come before the release. A takeover checks again.
+            && (self.files.get_required_host().is_some() || !self.is_unmodified_server())
             && !self.has_own_working_directory()
             && !self.is_leaving_host(record)
             && replaces_program

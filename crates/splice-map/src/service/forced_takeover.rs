@@ -33,7 +33,7 @@ pub(crate) struct TakeoverRequest {
 
 impl ServiceRecord {
     /// Returns the takeover that the next attempt of `record` must be, if any.
-    pub(super) fn plan_forced_takeover(
+    pub fn plan_forced_takeover(
         &self,
         record: &MoveRecord,
         cluster: &Cluster,

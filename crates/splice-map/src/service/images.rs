@@ -16,10 +16,13 @@ const MAX_HELLO_BYTES: usize = 4 << 10;
 
 impl ServiceRecord {
     /// Returns what a move that was asked for `goal` deploys. An image deploys nothing on the side,
-    /// unless its program allows rollouts.
+    /// unless its program allows rollouts and has no files, which only an image carries.
     pub fn restrict_goal(&self, goal: MoveGoal) -> MoveGoal {
         match goal {
-            MoveGoal::UseLatest if self.moves_as_image() && !self.allows_rollouts() => {
+            MoveGoal::UseLatest
+                if self.moves_as_image()
+                    && (!self.allows_rollouts() || self.files.get_required_host().is_some()) =>
+            {
                 MoveGoal::KeepRunning
             }
             goal => goal,
