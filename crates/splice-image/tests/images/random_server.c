@@ -17,6 +17,7 @@
 enum { PAGE = 4096, PAGE_COUNT = 160, FILE_COUNT = 12, FILE_PAGE_COUNT = 24, THREAD_COUNT = 3 };
 enum { READ_WRITE = PROT_READ | PROT_WRITE };
 
+#define ARENA_DISTANCE (1L << 36)
 #define CHECK(condition) ((condition) ? (void)0 : fail_check(#condition, __LINE__))
 
 struct file {
@@ -45,6 +46,8 @@ static __thread struct {
 } model;
 static volatile long check_counts[THREAD_COUNT];
 static unsigned first_seed;
+// No thread changes a file while a new child still maps it.
+static pthread_mutex_t file_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 static void fail_check(const char *condition, int line) {
     dprintf(2, "seed %u, line %d: %s failed, errno %d\n", first_seed, line, condition, errno);
@@ -126,7 +129,15 @@ static void change_memory(void) {
     if (operation < 2) return map_pages(index, count, NULL, -1, 0, 0);
     if (operation == 2) return unmap_pages(index, count);
     if (!length) return;
-    if (operation < 5) return remap_pages(index, length);
+    if (operation == 3) return remap_pages(index, length);
+    if (operation == 4) {
+        // The kernel joins a mapping without pages to its new neighbour.
+        void *address = mmap(NULL, PAGE, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        int flags = MREMAP_MAYMOVE | MREMAP_FIXED;
+        CHECK(mremap(address, PAGE, PAGE, flags, get_address(index + length)) != MAP_FAILED);
+        pages[length] = (struct page){++model.mapping_count, 0, READ_WRITE};
+        return;
+    }
     if (operation == 5) {
         int protection = (int[]){PROT_NONE, PROT_READ, READ_WRITE, READ_WRITE}[draw_number(4)];
         CHECK(mprotect(get_address(index), length * PAGE, protection) == 0);
@@ -161,14 +172,31 @@ static void create_file(struct file *file) {
     CHECK(file->fd > 0 && ftruncate(file->fd, FILE_PAGE_COUNT * PAGE) == 0);
 }
 
+// Maps a new file through one name privately, or through two names shared, and deletes it. Its
+// address, and often its inode number, are those of the file that it replaces.
+static void map_deleted_file(struct file *file) {
+    char names[2][64];
+    int is_shared = draw_number(2), index = (file - model.files) * 8;
+    delete_file(file);
+    int fd = open(format_name(names[0], file, 0), O_RDWR | O_CREAT, 0600);
+    long value = file->values[0] = 1 + draw_number(1 << 30);
+    CHECK(write(fd, &value, sizeof value) > 0 && ftruncate(fd, FILE_PAGE_COUNT * PAGE) == 0);
+    map_pages(index, 4, file, fd, 0, is_shared);
+    CHECK(close(fd) == 0 && link(names[0], format_name(names[1], file, 1)) == 0);
+    fd = open(names[1], O_RDWR);
+    if (is_shared) map_pages(index + 4, 4, file, fd, 0, 1);
+    CHECK(close(fd) == 0 && unlink(names[0]) == 0 && unlink(names[1]) == 0);
+}
+
 static void change_file(void) {
     char name[64], other_name[64];
     struct file *file = &model.files[draw_number(FILE_COUNT)];
     int offset = draw_number(FILE_PAGE_COUNT), count = 1 + draw_number(FILE_PAGE_COUNT - offset);
-    int operation = draw_number(16);
+    int operation = draw_number(18);
     // A file that only mappings of both kinds reach refuses the move.
     int can_lose_access = !file->has_shared_mapping || !file->has_private_mapping;
     if (operation == 0) return create_file(file);
+    if (operation >= 16) return map_deleted_file(&model.files[draw_number(2)]);
     if (operation == 1 && file->name_count == 1) {
         CHECK(link(format_name(name, file, 0), format_name(other_name, file, file->name_count++)) == 0);
     } else if (operation < 4 && file->name_count && (file->fd || can_lose_access)) {
@@ -212,19 +240,33 @@ static void check_pages(void) {
 static void run_steps(int step_count, int can_change_files) {
     int change_percent = (int[]){0, 2, 20, 80}[draw_number(4)], write_count = draw_number(8);
     for (int step = 0; step < step_count; step++, usleep(300)) {
-        if (draw_number(100) < change_percent)
-            can_change_files && draw_number(2) ? change_file() : change_memory();
+        int should_change = draw_number(100) < change_percent;
+        if (should_change && can_change_files && draw_number(2)) {
+            pthread_mutex_lock(&file_mutex);
+            change_file();
+            pthread_mutex_unlock(&file_mutex);
+        } else if (should_change) {
+            change_memory();
+        }
         for (int count = 0; count < write_count; count++) write_page(draw_number(PAGE_COUNT));
     }
 }
 
 // A child keeps the anonymous pages, while its parent goes on changing them and the files.
 static int start_child(void) {
-    int pid = fork();
+    int fds[2];
+    pthread_mutex_lock(&file_mutex);
+    int pid = pipe(fds) ?: fork();
     CHECK(pid >= 0);
-    if (pid) return pid;
+    if (pid) {
+        CHECK(close(fds[1]) == 0 && read(fds[0], &(char){0}, 1) == 0 && close(fds[0]) == 0);
+        pthread_mutex_unlock(&file_mutex);
+        return pid;
+    }
     for (int index = 0; index < PAGE_COUNT; index++)
         if (model.pages[index].file) unmap_pages(index, 1);
+    CHECK(munmap(model.start + ARENA_DISTANCE, THREAD_COUNT * ARENA_DISTANCE) == 0);
+    CHECK(close(fds[1]) == 0);
     for (int count = draw_number(20); count >= 0; count--) run_steps(30, 0);
     check_pages();
     _exit(0);
@@ -232,7 +274,7 @@ static int start_child(void) {
 
 static void *run_thread(void *argument) {
     long thread_index = (long)argument;
-    model.start = (char *)((thread_index + 1) << 36);
+    model.start = (char *)((thread_index + 1) * ARENA_DISTANCE);
     model.seed = first_seed * THREAD_COUNT + thread_index;
     for (int child_pid = 0, status;; check_counts[thread_index]++) {
         run_steps(40, 1);

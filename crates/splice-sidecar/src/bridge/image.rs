@@ -269,7 +269,7 @@ impl Bridge {
             if let (Ok(program), true) = (program, self.hello.is_adapter()) {
                 let (direct, waker) =
                     (host_relay.direct().clone(), self.images.wakeup.create_waker());
-                self.images.monitor = Some(RefusalMonitor::start(program.clone(), direct, waker)?);
+                self.images.monitor = Some(RefusalMonitor::start(program.clone(), direct, waker));
             }
         }
         if let Err(cause) = program {

@@ -45,7 +45,7 @@ impl Forwarder {
         let start_monitor = |program| {
             RefusalMonitor::start(program, host_relay.direct().clone(), self.wakeup.create_waker())
         };
-        self.monitor = server.program.clone().map(start_monitor).transpose()?;
+        self.monitor = server.program.clone().map(start_monitor);
         Ok(())
     }
 

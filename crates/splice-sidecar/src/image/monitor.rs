@@ -1,7 +1,6 @@
 //! Finds what a move would need, and the causes for which it would be refused, before it is tried.
 
 use std::{
-    io,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
@@ -25,9 +24,10 @@ pub(crate) struct RefusalMonitor {
 }
 
 impl RefusalMonitor {
-    pub fn start(program: Program, direct: DirectConnections, wake: Waker) -> io::Result<Self> {
+    /// At a limit of tasks it reports nothing, and only a move finds the causes.
+    pub fn start(program: Program, direct: DirectConnections, wake: Waker) -> Self {
         let ((change_sender, changes), (_stop_sender, stop)) = (mpsc::channel(), mpsc::channel());
-        thread::Builder::new().name("refusal-monitor".into()).spawn(move || {
+        let result = thread::Builder::new().name("refusal-monitor".into()).spawn(move || {
             let (mut reported_cause, mut interval) = (None, MIN_SCAN_INTERVAL / 10);
             report_requirements(&program);
             while stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
@@ -43,8 +43,11 @@ impl RefusalMonitor {
                     wake();
                 }
             }
-        })?;
-        Ok(Self { changes, _stop_sender })
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot start the thread that looks for causes of a refusal");
+        }
+        Self { changes, _stop_sender }
     }
 
     /// Returns the latest result, if it has changed since the previous call.
