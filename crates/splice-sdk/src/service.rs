@@ -212,6 +212,12 @@ pub trait Service {
         self.poll_freeze(context)
     }
 
+    /// Returns whether another process still works on the activation. A move's source keeps its state meanwhile.
+    #[doc(hidden)]
+    fn is_activation_pending(&self) -> bool {
+        false
+    }
+
     /// A paced drain is closing a stream of raw bytes. Returns whether the service ends it itself.
     #[doc(hidden)]
     fn handle_drain_request(&mut self, _context: &mut Context, _stream: StreamId) -> bool {

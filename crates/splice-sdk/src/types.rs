@@ -137,7 +137,8 @@ pub struct InstanceInfo {
     pub instance_id: InstanceId,
     pub generation: u64,
     /// The epoch of the instance's first placement. Each later holder has a higher one, so it is the
-    /// fencing token for external effects.
+    /// fencing token for external effects. It rises before `handle_abort` if the instance gets its
+    /// service back from a move's lost target.
     pub epoch: u64,
 }
 

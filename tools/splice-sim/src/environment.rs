@@ -47,6 +47,12 @@ pub struct Options {
     /// Use three zones, and fail one at a time. Without `--replicas`, the fence commands are set.
     #[arg(long = "zones", conflicts_with = "has_move_faults")]
     pub has_zones: bool,
+    /// Also fail the targets of moves around their activation.
+    #[arg(long = "recalls", conflicts_with_all = ["has_replicas", "has_zones"])]
+    pub has_recalls: bool,
+    /// A seeded bug: gateways report that they have accepted nothing.
+    #[arg(skip)]
+    pub has_forgetful_gateways: bool,
     /// Also run reshuffles, rollouts and rollbacks.
     #[arg(long = "operations")]
     pub has_operations: bool,

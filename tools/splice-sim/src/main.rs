@@ -17,6 +17,7 @@ mod loss_oracle;
 mod move_faults;
 mod network;
 mod operations;
+mod recalls;
 mod replica_readdresses;
 mod routes;
 #[cfg(test)]
@@ -205,6 +206,32 @@ mod tests {
         ] {
             assert!(coverage.get(name) > Some(&10), "too few {name}: {coverage:?}");
         }
+    }
+
+    #[test]
+    fn target_that_is_lost_before_it_has_an_effect_costs_no_state() {
+        let options = Options { has_recalls: true, ..Options::default() };
+        let coverage = run_seeds(0..400, options).expect("seed failed");
+        for name in [
+            "recalls",
+            "recalls that undo steps",
+            "recalls from a live target",
+            "losses of a target before its activation",
+            "takeovers of a lost target",
+        ] {
+            assert!(coverage.get(name) > Some(&10), "too few {name}: {coverage:?}");
+        }
+        let coverage = run_seeds(0..30, Options { has_udp: true, ..options }).expect("seed failed");
+        assert!(coverage.get("recalls") > Some(&10), "too few recalls: {coverage:?}");
+    }
+
+    #[test]
+    fn recall_from_a_target_that_had_an_effect_is_caught() {
+        let options =
+            Options { has_recalls: true, has_forgetful_gateways: true, ..Options::default() };
+        let failures = run_seeds(0..150, options).expect_err("no seed failed");
+        let is_caught = |message: &String| message.contains("a client has output that");
+        assert!(failures.values().any(is_caught), "{failures:?}");
     }
 
     #[test]

@@ -81,6 +81,8 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         world.run_move_fault_rounds();
     } else if options.has_replicas {
         world.run_failover_rounds();
+    } else if options.has_recalls {
+        world.run_recall_rounds();
     }
     world.end_faults();
     let has_lost_host = world.environment.draw_bool(0.15);

@@ -323,6 +323,7 @@ impl RouteMap {
         service.version = cluster.version;
         service.last_epoch = Epoch(cluster.version.0);
         service.last_generation = Generation(cluster.version.0);
+        service.forget_recall();
         service.recovery = Recovery { has_unknown_instances: true, ..Recovery::default() };
         // A granted move finishes without control, so its target may be the holder by now.
         service.moves.retain(|record| record.status.phase == MovePhase::Granted);

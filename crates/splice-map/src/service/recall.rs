@@ -97,6 +97,15 @@ impl ServiceRecord {
         }
     }
 
+    /// Drops the move of a recall that came from a backup. The source runs if the lost cluster has
+    /// confirmed that recall, and is otherwise taken over like any inactive holder.
+    pub fn forget_recall(&mut self) {
+        if self.is_recall_pending() {
+            self.route.pending = None;
+            self.moves.retain(|record| !record.is_active());
+        }
+    }
+
     /// Handles the loss of every instance that could serve.
     pub(super) fn recall_or_take_over(&mut self, reason: String, cluster: &mut Cluster) {
         if self.recovery.retention.is_none() {

@@ -7,7 +7,7 @@ use crate::{
     frame::LinkMessage,
     id::{Epoch, LinkId},
     link::CloseReason,
-    route::{Grant, Route},
+    route::{Grant, Placement, Route},
     tunnel::{SentBuffers, SentLogs},
 };
 
@@ -86,6 +86,10 @@ impl<T> Holder<T> {
             // Its replica was promoted.
             return self.fence();
         }
+        if self.is_recall(&holder) {
+            // A driver that still has the state does not pass this route.
+            return self.fence();
+        }
         if self.promotion.is_some() && holder.instance_id == self.placement.instance_id {
             // After a readdress of the holder, a promotion has a higher epoch than the launch.
             self.placement.epoch = self.placement.epoch.max(holder.epoch);
@@ -99,6 +103,24 @@ impl<T> Holder<T> {
             if grant.cancel_requested {
                 self.abort_move(grant.target.epoch, MoveFailure::Cancelled);
             }
+        }
+    }
+
+    /// Returns whether `holder`, from a route of this generation, asks this source to take the service
+    /// back from its target.
+    pub fn is_recall(&self, holder: &Placement) -> bool {
+        holder.instance_id == self.placement.instance_id
+            && matches!(self.phase, Phase::Released { target, .. } if target.epoch < holder.epoch)
+    }
+
+    /// Thaws a released source as `holder`. Control must have confirmed that recall, because the
+    /// target may still run: no gateway has accepted anything from it, and none ever will.
+    pub fn resume_after_recall(&mut self, holder: Placement) {
+        if self.is_recall(&holder) {
+            self.old_placements.retain(|old| old.placement != self.placement);
+            (self.placement, self.last_grant_epoch) = (holder, holder.epoch);
+            self.phase = Phase::Holding(None);
+            self.close_links(CloseReason::Obsolete, |link| link.hello.is_some());
         }
     }
 

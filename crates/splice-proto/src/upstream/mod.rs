@@ -197,7 +197,8 @@ impl<T> Upstream<T> {
     pub fn get_input_progress(&self) -> impl PartialEq + use<T> {
         self.tunnel.as_ref().map(|tunnel| {
             let acknowledged_position = tunnel.get_unacknowledged_range().start;
-            (tunnel.id(), tunnel.received_position(), acknowledged_position, tunnel.wire_version())
+            let positions = (tunnel.received_position(), acknowledged_position);
+            (tunnel.id(), positions, tunnel.wire_version(), self.is_reassignment_pending())
         })
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use splice_api::InstanceReport;
 use splice_proto::{
-    id::{Incarnation, TunnelId},
+    id::{Epoch, Incarnation, TunnelId},
     route::Placement,
 };
 
@@ -54,6 +54,12 @@ pub trait Driver {
     fn report_checkpoint_interval(&mut self, _interval: Duration) {}
 
     fn queue_report(&mut self, report: InstanceReport);
+
+    /// Records on the host that the instance has held its service. That may precede its report.
+    fn record_activation(&mut self) {}
+
+    /// Records that the source has released to `epoch`, although its report waits for the target.
+    fn record_retention(&mut self, _epoch: Epoch) {}
 
     /// Records on the host that the service has finished, for an agent to report after a crash.
     fn record_finish(&mut self) {}

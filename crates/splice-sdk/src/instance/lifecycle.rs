@@ -45,8 +45,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn handle_view(&mut self, view: &InstanceView, driver: &mut impl Driver<Socket = K>) {
         let Some(route) = view.route.as_ref().filter(|_| view.directive != Directive::Stop) else {
             self.lifecycle.is_service_deleted = Some(view.is_service_deleted);
+            self.discard_retained_state(driver);
             return self.request_exit(StopReason::Retired);
         };
+        let is_recall_undecided = self.follow_recall(view, route, driver);
         self.finish.handle_view(view);
         let was_supported = std::mem::replace(
             &mut self.lifecycle.can_report_deadline,
@@ -65,7 +67,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.context.holder.handle_refusals(&view.refusals);
         self.handle_replica_view(view, driver);
         self.context.holder.set_min_extension_epoch(view.min_redirect_epoch);
-        self.context.holder.handle_route(route);
+        if !is_recall_undecided {
+            self.context.holder.handle_route(route);
+        }
         self.context.holder.handle_route_propagated(view.propagated_epoch);
         self.apply_actions(driver);
         if view.roster.version > self.lifecycle.roster_version {
@@ -128,8 +132,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// After a deletion, the agent's SIGTERM may overtake the view that gives the reason. Then
     /// `query_deletion` is called to learn whether the service is deleted.
     pub fn shut_down(&mut self, reason: StopReason, query_deletion: impl FnOnce() -> bool) {
-        // A replica may continue the streams of a gated holder.
-        if self.context.is_active() && !self.is_gated() {
+        // A replica may continue the streams of a gated holder, and a source those of its target.
+        let may_be_recalled =
+            reason == StopReason::Terminated && self.retention.is_activation_unconfirmed();
+        if self.context.is_active() && !self.is_gated() && !may_be_recalled {
             let known_deletion = (self.context.is_finishing()
                 || self.context.holder.refusals().is_service_deleted)
                 .then_some(true);
@@ -166,6 +172,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let Some(deadline) = self.lifecycle.termination_deadline else { return };
         let now = self.context.now;
         if deadline <= now {
+            self.discard_retained_state(driver);
             let has_moved = self.tasks.is_none() && self.context.holder.is_paused_for_move();
             self.request_exit(if has_moved { StopReason::Moved } else { StopReason::Terminated });
         } else if self.context.is_active()

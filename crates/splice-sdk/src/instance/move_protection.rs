@@ -148,7 +148,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             }
             return;
         }
-        driver.queue_report(self.handle_released(release));
+        self.handle_released(release, driver);
         if let Some(replicator) = &self.replication.replicator
             && let Err(error) = replicator.handle_readdress(&mut self.context, driver)
         {
@@ -161,7 +161,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let Some(release) = self.move_protection.gated_release.take() else {
             return false;
         };
-        driver.queue_report(self.handle_released(release));
+        self.handle_released(release, driver);
         true
     }
 

@@ -78,6 +78,10 @@ pub(crate) struct Bridge {
     window: EventWindow,
     /// The service has sent a frame since the last health check ended.
     has_responded: bool,
+    /// The `Ping` that follows a moved service's `Activate` is unanswered.
+    is_activate_unanswered: bool,
+    /// The epoch that the service was last given.
+    announced_epoch: u64,
     subprotocols: Vec<String>,
     closed_streams: ClosedStreams,
 }
@@ -119,6 +123,8 @@ impl Bridge {
         let bridge = Self {
             window: EventWindow::new(),
             has_responded: false,
+            is_activate_unanswered: false,
+            announced_epoch: 0,
             images,
             channel,
             process,
@@ -176,6 +182,7 @@ impl Bridge {
                 return Ok(true);
             }
             if reply == Reply::Pong && id == 0 {
+                self.is_activate_unanswered = false;
                 self.closed_streams.handle_batch_pong();
                 for client in self.window.handle_pong(context.now()) {
                     context.set_client_paused(client, self.closed_streams.is_paused(client));
@@ -236,6 +243,7 @@ impl Bridge {
     }
 
     fn push_instance_event(&mut self, context: &Context, event: Event, activation: Activation) {
+        self.announced_epoch = context.instance().epoch;
         let mut payload = json!(context.instance());
         payload["activation"] = json!(activation);
         self.push_json_event(event, 0, &payload);

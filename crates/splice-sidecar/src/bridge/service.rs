@@ -92,7 +92,18 @@ impl Service for Bridge {
             Event::Ping.encode(stream.0, &[], &mut self.answers.events);
         }
         self.state.handle_resumption();
+        if activation == Activation::Moved && self.window.poll_health_ping(context.now()) {
+            self.channel.push_event(Event::Ping, 0, &[]);
+            self.is_activate_unanswered = true;
+        }
         self.send_answers();
+    }
+
+    fn is_activation_pending(&self) -> bool {
+        match &self.images.transfer {
+            Transfer::Target(target) => !target.is_resumed(),
+            _ => self.is_activate_unanswered,
+        }
     }
 
     fn handle_stop(&mut self, reason: StopReason) {
@@ -252,6 +263,9 @@ impl Service for Bridge {
     }
 
     fn handle_abort(&mut self, context: &mut Context) {
+        if context.instance().epoch != self.announced_epoch {
+            self.push_instance_event(context, Event::Moved, Activation::Moved);
+        }
         if !self.abort_image_source(context) {
             return;
         }

@@ -234,6 +234,10 @@ impl Service for Forwarder {
         }
     }
 
+    fn is_activation_pending(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| !target.is_resumed())
+    }
+
     fn handle_stop(&mut self, reason: StopReason) {
         let is_running = self.end_handover();
         self.relays.clear();

@@ -29,6 +29,7 @@ pub(crate) struct MoveTarget {
     dns_queries: DnsQueries,
     unanswered_queries: Vec<Query>,
     is_activated: bool,
+    is_resumed: bool,
 }
 
 /// A complete copy of the server that waits for [`MoveTarget::activate`].
@@ -78,6 +79,7 @@ impl MoveTarget {
             dns_queries: host_relay.dns_queries(),
             unanswered_queries: Vec::new(),
             is_activated: false,
+            is_resumed: false,
         })
     }
 
@@ -128,6 +130,11 @@ impl MoveTarget {
         self.is_activated
     }
 
+    /// Returns whether the engine has let every process run.
+    pub fn is_resumed(&self) -> bool {
+        self.is_resumed
+    }
+
     /// An error after [`Self::activate`] means that the server is lost.
     pub fn handle_events(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Result {
         while let Some(event) = self.engine.poll_event() {
@@ -156,7 +163,7 @@ impl MoveTarget {
                     self.staged_image = Some((program, queues))
                 }
                 TargetEvent::Reply(reply) => context.reply_to_source(&reply),
-                TargetEvent::Activated => {}
+                TargetEvent::Activated => self.is_resumed = true,
                 TargetEvent::Failed(error) => return Err(convert_error(error)),
             }
         }

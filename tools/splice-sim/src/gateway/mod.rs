@@ -65,6 +65,10 @@ impl Gateway {
         Self::with_boot_id(name, boot_id, environment)
     }
 
+    pub fn has_one_process(&self) -> bool {
+        self.processes.len() == 1 && self.upgrade.is_none()
+    }
+
     fn with_boot_id(name: String, boot_id: u64, environment: &mut Environment) -> Self {
         Self {
             health: Health::default(),
@@ -174,6 +178,9 @@ impl Gateway {
         }
         let mut heartbeat = newest.take_heartbeat(self.incarnation, environment);
         self.predecessors.merge_heartbeat(&mut heartbeat, environment.now());
+        if environment.options.has_forgetful_gateways {
+            heartbeat.accepted_epochs.values_mut().for_each(|epoch| epoch.0 = 0);
+        }
         heartbeat.profile.failure_domain = get_zone(&self.name, environment.options);
         // Control expects probes of replicas from the gateways that have this listener.
         let address = ([0, 0, 0, 0], 0).into();

@@ -85,7 +85,6 @@ impl Driver for InstanceDriver<'_> {
                 assert!(!reason.contains("cannot restore"), "P2: {reason}");
                 self.environment.count_event("aborts");
             }
-            InstanceReport::Active { .. } => self.outbox.was_active = true,
             InstanceReport::Released { epoch, .. } if !self.outbox.was_active => {
                 let lineage = (self.launch.service_id, self.launch.generation);
                 let checker = &mut self.environment.checker;
@@ -108,6 +107,16 @@ impl Driver for InstanceDriver<'_> {
             _ => {}
         }
         self.outbox.reports.push(report);
+    }
+
+    fn record_activation(&mut self) {
+        self.outbox.was_active = true;
+    }
+
+    fn record_retention(&mut self, epoch: splice_proto::id::Epoch) {
+        let lineage = (self.launch.service_id, self.launch.generation);
+        self.environment.print_trace(self.launch.placement.instance_id, ("retains", epoch));
+        self.environment.checker.record_release(lineage, epoch);
     }
 
     fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>) {
