@@ -18,9 +18,8 @@ use crate::{
     transfer::record::{Kind, RecordWriter},
 };
 
-/// The source asks control about a target that has not begun its activation after this time. One that
-/// has begun it counts as confirmed after this time, because its hook may wait for the source's stop.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// The source asks control about a target that has not begun its activation after this time.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A source waits this long for control's decision. Its clients are reset by then.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -81,7 +80,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.retention.retained_state = Some(RetainedState {
             target_epoch,
             report,
-            deadline: self.context.now + CONFIRMATION_TIMEOUT,
+            deadline: self.context.now + ANNOUNCEMENT_TIMEOUT,
             is_target_activating: false,
             is_reported: false,
             ready_keys: BTreeSet::new(),
@@ -90,6 +89,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Reads the target's confirmation, and runs the timeouts of a retained state.
     pub(super) fn advance_retention(&mut self, driver: &mut impl Driver) {
+        let activation_timeout = self.get_activation_timeout();
         let Some(state) = &mut self.retention.retained_state else { return };
         let (now, mut is_confirmed) = (self.context.now, false);
         self.channel.take_if(|channel| {
@@ -97,7 +97,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
                 is_confirmed |= record.kind == Kind::Activated;
                 if record.kind == Kind::Activating {
                     (state.is_target_activating, state.deadline) =
-                        (true, now + CONFIRMATION_TIMEOUT);
+                        (true, now + activation_timeout);
                 }
                 Ok(())
             });
@@ -164,7 +164,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Tells the source that this target begins its activation. Returns whether it must confirm that.
     pub(super) fn announce_activation(&mut self, epoch: Epoch) -> bool {
         if self.retention.is_move_target && self.channel.is_some() {
-            let deadline = self.context.read_clock() + CONFIRMATION_TIMEOUT;
+            let deadline = self.context.read_clock() + self.get_activation_timeout();
             self.retention.unconfirmed_activation = Some((epoch, deadline));
             self.notify_source(Kind::Activating);
         }
@@ -189,6 +189,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.channel = None;
             driver.queue_report(InstanceReport::Active { epoch });
         }
+    }
+
+    /// An activation counts as survived after this time, because its hook may wait for the source's stop.
+    fn get_activation_timeout(&self) -> Duration {
+        self.context.options.freeze_timeout / 2
     }
 
     /// If this fails, the source learns the outcome from control.
