@@ -102,7 +102,7 @@ def run_turn(pid: int) -> None:
 
 
 def try_move_until_release(cluster: Cluster, name: str, directory: Path) -> int | None:
-    """Run a move's two instances in turns. Return the target if it is paused before its activation."""
+    """Run a move's instances in turns. Return the target if it is paused before its activation."""
     source_pid, old_logs = cluster.get_holder(name)["pid"], set(directory.glob("*.log"))
     source_log = directory / f"{source_pid}.log"
     abort_count = source_log.read_text().count("aborted the handover")
@@ -128,7 +128,7 @@ def try_move_until_release(cluster: Cluster, name: str, directory: Path) -> int 
 
 
 def move_until_release(cluster: Cluster, name: str, directory: Path) -> int:
-    """A turn may end between the release and its log line, or outlast a timeout. Then it starts again."""
+    """Start again if a turn ends between the release and its log line, or outlasts a timeout."""
     return wait_until(lambda: try_move_until_release(cluster, name, directory), "a release", 120)
 
 

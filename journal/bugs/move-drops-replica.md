@@ -23,6 +23,6 @@ waited for the old one on its host. Each replica is now given up after 5 s of th
 **Cost.** Four processes and addresses in a move instead of two, and three copies of the state instead of two. The stall gains two round
 trips and one whole copy, at most 1 s. [replicas.md](../../docs/replicas.md#moves) lists the moves that stay unprotected.
 
-**Not fixed.** A target without a replica that dies at its activation [still loses the state](unreplicated-target-death.md).
+A target without a replica that dies at its activation was [fixed later](unreplicated-target-death.md).
 
 **Tests.** `tests/faults/test_protected_moves.py`, and `splice-sim --replicas --move-faults` with four seeded bugs.

@@ -8,10 +8,9 @@ import sys
 import time
 from dataclasses import dataclass
 
-from support import BASE_PORT, LedgerClient, poll_until
+from support import BASE_PORT, LedgerClient
 
 from cluster import LEDGER_COMMAND
-from sidecar_commands import wrap_in_sidecar
 
 
 @dataclass
@@ -48,12 +47,6 @@ def run_cases(run_case, control_cases, trigger_cases, expected):
     sys.exit(0 if all(outcome.is_correct for outcome in outcomes.values()) else 1)
 
 
-def build_python_command(cluster, source, *arguments):
-    path = cluster.directory / "service.py"
-    path.write_text(source)
-    return wrap_in_sidecar([sys.executable, str(path), *map(str, arguments)])
-
-
 def create_ledger(cluster, *options, command=LEDGER_COMMAND):
     """Return the service, as `service get` shows it."""
     listen = f"--listen=tcp://0.0.0.0:{BASE_PORT}"
@@ -73,28 +66,9 @@ def connect_ledger(cluster):
     return client
 
 
-def query_total(cluster):
-    """Return the ledger's total from a new connection, or None after an error."""
-    with contextlib.suppress(OSError):
-        client = connect_client(cluster, 2)
-        return client.verify_request() and client.total
-    return None
-
-
 def check_connection(client, timeout_s):
     client.connection.settimeout(timeout_s)
     started = time.monotonic()
     is_answered = client.verify_request()
     event = "reply" if is_answered else type(client.error).__name__
     return Outcome(is_answered, f"{event} after {time.monotonic() - started:.1f} s")
-
-
-def check_connection_and_state(cluster, client, timeout_s=30):
-    confirmed_total = client.total
-    outcome = check_connection(client, timeout_s)
-    total = poll_until(lambda: query_total(cluster), 12)
-    if not total:
-        return Outcome(False, f"{outcome.description}, and new clients get no reply")
-    is_state_kept = total > confirmed_total
-    state = "state kept" if is_state_kept else f"state lost (total {confirmed_total}, then {total})"
-    return Outcome(outcome.is_correct and is_state_kept, f"{outcome.description}, {state}")

@@ -96,8 +96,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             let result = channel.read_records(&mut self.read_buffer, |record| {
                 is_confirmed |= record.kind == Kind::Activated;
                 if record.kind == Kind::Activating {
-                    (state.is_target_activating, state.deadline) =
-                        (true, now + activation_timeout);
+                    (state.is_target_activating, state.deadline) = (true, now + activation_timeout);
                 }
                 Ok(())
             });
