@@ -317,7 +317,7 @@ pub struct Operation {
     /// The operation that reverses a halted rollout.
     #[serde(default)]
     pub rollback_id: Option<MapVersion>,
-    /// Completed moves with `is_state_lost`.
+    /// Completed moves with `is_state_lost`, and lost targets that have restarted empty.
     #[serde(default)]
     pub state_loss_count: u32,
     /// The sum of `Move::reset_connection_count`.

@@ -3,7 +3,10 @@
 use splice_api::{AddressPolicy, MoveMode, MoveOutcome, MovePhase};
 use splice_proto::id::{MoveId, ServiceId};
 
-use crate::{Decision, ReplicaStep, RouteMap, service::Location};
+use crate::{
+    Decision, ReplicaStep, RouteMap,
+    service::{Location, MoveGoal},
+};
 
 impl RouteMap {
     pub(super) fn apply_decision(&mut self, decision: Decision) {
@@ -128,12 +131,16 @@ impl RouteMap {
 
     fn admit_move(&mut self, move_id: MoveId, host: &str) {
         let Some((service, record)) = self.find_move(move_id) else { return };
-        // The holder may have changed since the request.
+        // The holder may have changed since the request. A program is compared before its refusal.
         if let Some(reason) = service.get_deployment_refusal(record.goal)
             && !record.request.force
             && record.status.phase == MovePhase::Queued
+            && !(record.goal == MoveGoal::ReplaceProgram && self.cluster.is_version_6())
         {
-            self.update_by_move(move_id, |it, cluster| it.skip_move(move_id, reason, cluster));
+            self.update_by_move(move_id, |it, cluster| match cluster.is_version_6() {
+                true => it.finish_move(move_id, MoveOutcome::Refused, Some(reason.into()), cluster),
+                false => it.skip_move(move_id, reason, cluster),
+            });
         } else if (record.request.mode == MoveMode::Readdress || self.accepts_instance(host))
             && self.is_within_batch(service, record, service.plan_target_build(record))
         {

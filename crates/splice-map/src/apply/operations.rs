@@ -229,8 +229,12 @@ impl RouteMap {
         let source_host = holder.map(|holder| holder.host.clone());
         let mut loss = None;
         let result = if options.dry_run {
-            self.check_move(&request, options.evacuated_host.as_ref()).and_then(|record| {
-                if request.mode == MoveMode::Readdress || !self.cluster.is_version_5() {
+            let evacuated_host = options.evacuated_host.as_ref();
+            self.check_goal(&request, goal, evacuated_host).and_then(|(record, can_refuse)| {
+                if request.mode == MoveMode::Readdress
+                    || !self.cluster.is_version_5()
+                    || !can_refuse
+                {
                     return Ok(None);
                 }
                 loss = record.predict_forced_loss(goal).filter(|_| request.force);
@@ -264,9 +268,10 @@ impl RouteMap {
         request: MoveRequest,
         mut schedule: MoveSchedule,
     ) -> Result<MoveId, ApiError> {
-        let service = self.check_move(&request, schedule.evacuated_host.as_ref())?;
+        let (service, can_refuse) =
+            self.check_goal(&request, schedule.goal, schedule.evacuated_host.as_ref())?;
         if let Some(reason) =
-            service.get_deployment_refusal(schedule.goal).filter(|_| !request.force)
+            service.get_deployment_refusal(schedule.goal).filter(|_| can_refuse && !request.force)
         {
             return Err(build_move_refusal(&request.service, reason));
         }
@@ -276,6 +281,26 @@ impl RouteMap {
             service.enqueue_move(request, schedule, cluster)
         });
         Ok(move_id.expect("check_move found the service"))
+    }
+
+    /// Calls [`Self::check_move`] as far as `goal` needs a move. Also returns whether the holder's
+    /// refusals apply yet: they do not while it may already run the build of `goal`.
+    fn check_goal(
+        &self,
+        request: &MoveRequest,
+        goal: MoveGoal,
+        evacuated_host: Option<&String>,
+    ) -> Result<(&ServiceRecord, bool), ApiError> {
+        let service = self.find_service(&request.service)?;
+        if self.cluster.is_version_6() && service.has_reached_goal(goal) {
+            return Ok((service, false));
+        }
+        let is_comparison = goal == MoveGoal::ReplaceProgram
+            && !request.force
+            && service.get_permanent_refusal(goal).is_some()
+            && self.cluster.is_version_6();
+        let request = MoveRequest { force: request.force || is_comparison, ..request.clone() };
+        Ok((self.check_move(&request, evacuated_host)?, !is_comparison))
     }
 
     /// Refuses a move that waiting cannot make possible.

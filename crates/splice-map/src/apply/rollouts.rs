@@ -66,10 +66,13 @@ impl RouteMap {
         let should_skip_failed = request.selection.services.is_empty()
             && (services.iter().map(|it| &it.revisions))
                 .any(|it| it.get_pending_index().is_some() && !it.is_latest_failed);
+        // Its target's agent finds out whether a service that needs `force` has to move at all.
+        let can_compare = self.cluster.is_version_6();
         let requests = self.build_requests(&request.selection, |service| {
             let needs_force =
                 service.get_move_refusal().is_some() || service.is_unmodified_server();
-            let can_move = service.has_agent() && (force || !needs_force);
+            let can_move = service.has_agent()
+                && (force || !needs_force || can_compare && service.is_revision_known());
             let goal = match service.revisions.get_pending_index() {
                 Some(_) if should_skip_failed && service.revisions.is_latest_failed => return None,
                 Some(index) => MoveGoal::Deploy(index),
@@ -81,8 +84,7 @@ impl RouteMap {
         let plan = self.start_operation(requests, &options);
         self.update_planned_services(&plan, |service, version, cluster| {
             if let Some(revision_index) = service.revisions.get_pending_index() {
-                let trial = service.get_open_trial();
-                let previous = trial.map_or(service.revisions.running, |trial| trial.previous);
+                let previous = service.get_undo_build(cluster);
                 let deployment = Deployment { version, previous, revision_index };
                 service.revisions.record_deployment(deployment, cluster);
                 // Any other revision waits for the holder, and so for the canary.
@@ -140,8 +142,12 @@ impl RouteMap {
     }
 
     /// Moves the services of a halted rollout back. Their new revision stays pending.
+    ///
+    /// No operator has accepted a loss for these moves, so they are not forced. A service that only a
+    /// takeover could replace keeps serving, and counts as a failure of the rollback.
     pub(super) fn roll_back_halted_rollout(&mut self, id: OperationId) -> Option<()> {
-        let force = self.cluster.get_watch(id).filter(|watch| watch.should_roll_back)?.force;
+        let watch = self.cluster.get_watch(id).filter(|watch| watch.should_roll_back)?;
+        let force = watch.force && !self.cluster.is_version_6();
         let deployments: Vec<_> = (self.select_services(&Selection::default()).into_iter())
             .filter_map(|service| Some((service, service.revisions.last_deployment?)))
             .filter(|(service, deployment)| {

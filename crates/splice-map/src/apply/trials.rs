@@ -40,6 +40,7 @@ enum Withdrawal {
     Skip { reason: &'static str },
     RefuseFailedProgram,
     RefuseOtherProgram,
+    RefuseTakeover { cause: String },
 }
 
 impl RouteMap {
@@ -227,6 +228,12 @@ impl RouteMap {
             Some(Withdrawal::Readdress)
         } else if is_failed {
             Some(Withdrawal::RefuseFailedProgram)
+        } else if let Some(cause) = service.get_permanent_refusal(record.goal)
+            && record.goal == MoveGoal::ReplaceProgram
+            && !record.request.force
+            && self.cluster.is_version_6()
+        {
+            Some(Withdrawal::RefuseTakeover { cause: cause.to_owned() })
         } else if service.is_unrequested_deployment(record, build) {
             Some(Withdrawal::RefuseOtherProgram)
         } else {
@@ -262,6 +269,10 @@ fn withdraw_target(
                 "the service cannot move as a process image, and the program on host {host} is not \
                  the running one: restore its files, deploy it with `rollout start`, or use force"
             );
+            service.finish_move(move_id, MoveOutcome::Refused, Some(reason), cluster)?;
+        }
+        Withdrawal::RefuseTakeover { cause } => {
+            let reason = format!("the program on host {host} is not the running one: {cause}");
             service.finish_move(move_id, MoveOutcome::Refused, Some(reason), cluster)?;
         }
         Withdrawal::RefuseFailedProgram => {

@@ -21,8 +21,9 @@ const WINDOW_MS: u64 = 60_000;
 const BUCKET_MS: u64 = 1_000;
 /// A forced move resets clients by design, and gateways report that within this time.
 const FORCED_RESET_MS: u64 = 3_000;
-/// Clients cause bursts of errors too, so those of a build that has served clients must last this
-/// time and hit a second service, unless they leave a service without its clients.
+/// Clients cause bursts of errors too, so those of a build that has served clients, or whose
+/// operation has finished, must last this time and hit a second service, unless they leave a service
+/// without its clients.
 const MIN_LASTING_MS: u64 = 20_000;
 /// If this share of the services that have not moved has new errors too, a move is not their cause.
 const MIN_BYSTANDER_SHARE: f64 = 0.25;
@@ -131,7 +132,9 @@ impl ErrorLog {
         for (batch @ (id, subjects), kind) in suspects {
             let services = &batches[&batch];
             let served_ids = subjects.first().and_then(|&it| proven.get_services((id, it)));
-            if served_ids.is_some_and(|it| self.is_burst(observation, services, it, kind)) {
+            if (served_ids.is_some() || !map.cluster.is_watching(id))
+                && self.is_burst(observation, services, served_ids, kind)
+            {
                 continue;
             }
             let step = self.check_batch(observation, id, services, kind);
@@ -148,22 +151,23 @@ impl ErrorLog {
     }
 
     /// Returns whether the errors of `services` are brief or local, and have spared each one that is
-    /// still on trial and a client of each of `served_ids`.
+    /// still on trial and a client of each of `served_ids`, which had clients in their trials.
     fn is_burst(
         &self,
         Observation { loads, now_ms, .. }: Observation,
         services: &[&ServiceRecord],
-        served_ids: &BTreeSet<ServiceId>,
+        served_ids: Option<&BTreeSet<ServiceId>>,
         kind: ErrorKind,
     ) -> bool {
         let (mut first_ms, mut last_ms, mut affected_ids) = (u64::MAX, 0, BTreeSet::new());
         for service in services {
             let Some(buckets) = self.buckets.get(&(service.id(), kind)) else { continue };
             let started_at_ms = service.trial.as_ref().map_or(0, |trial| trial.started_at_ms);
-            let start_ms =
-                now_ms.saturating_sub(WINDOW_MS).max(started_at_ms - started_at_ms % BUCKET_MS);
+            let start_ms = (now_ms.saturating_sub(WINDOW_MS))
+                .max(started_at_ms - started_at_ms % BUCKET_MS)
+                .max(get_restart_end_ms(service));
             let has_lost_clients = kind == ErrorKind::Connection
-                && served_ids.contains(&service.id())
+                && served_ids.is_some_and(|it| it.contains(&service.id()))
                 && loads.get_traffic(service.id()).connection_count == 0.0;
             for (&at_ms, _) in buckets.range(start_ms..) {
                 if has_lost_clients || service.get_open_trial().is_some() {
@@ -173,8 +177,11 @@ impl ErrorLog {
                 affected_ids.insert(service.id());
             }
         }
+        let has_clients = |it: &&&ServiceRecord| loads.get_traffic(it.id()).connection_count > 0.0;
+        let served_count =
+            served_ids.map_or_else(|| services.iter().filter(has_clients).count(), BTreeSet::len);
         last_ms.saturating_sub(first_ms) < MIN_LASTING_MS
-            || affected_ids.len() < served_ids.len().min(2)
+            || affected_ids.len() < served_count.min(2)
     }
 
     /// Returns whether many services with clients have new errors, although they have not moved.
@@ -256,7 +263,9 @@ impl ErrorLog {
         };
         let bucket_start_ms = activated_at_ms - activated_at_ms % BUCKET_MS;
         let skipped_ms = service.get_move_refusal().map_or(0, |_| FORCED_RESET_MS);
-        let start_ms = (bucket_start_ms + skipped_ms).max(now_ms.saturating_sub(WINDOW_MS));
+        let start_ms = (bucket_start_ms + skipped_ms)
+            .max(now_ms.saturating_sub(WINDOW_MS))
+            .max(get_restart_end_ms(service));
         let window_ms = now_ms.saturating_sub(start_ms) as f64;
         let baseline_ms =
             match bucket_start_ms.checked_sub(service.recovery.generation_started_at_ms) {
@@ -295,6 +304,17 @@ impl Evidence {
         (observed_count > max_count).then(|| {
             format!("clients saw {observed_count} {event} after the move, and {expected_count:.1} at the earlier rate")
         })
+    }
+}
+
+/// Returns the time up to which resets may be those of an exit after a passed trial. The map counts
+/// that exit, and its resets say nothing more about the build.
+fn get_restart_end_ms(service: &ServiceRecord) -> u64 {
+    let recovery = &service.recovery;
+    let trial = service.trial.as_ref().filter(|_| service.get_open_trial().is_none());
+    match trial.is_some_and(|it| it.started_at_ms < recovery.generation_started_at_ms) {
+        true => recovery.generation_started_at_ms + FORCED_RESET_MS,
+        false => 0,
     }
 }
 

@@ -52,7 +52,7 @@ impl ServiceRecord {
     }
 
     /// Returns whether a new process would run the holder's revision.
-    pub(super) fn is_revision_known(&self) -> bool {
+    pub fn is_revision_known(&self) -> bool {
         !matches!(self.get_move_refusal(), Some(UNKNOWN_REVISION | LOST_REVISION))
     }
 

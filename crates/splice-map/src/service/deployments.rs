@@ -24,6 +24,23 @@ impl ServiceRecord {
         .or_else(|| self.revisions.find_reversible_deployment(to_revision))
     }
 
+    /// Returns the build to which an undo of the next deployment returns: the running one, unless
+    /// its revision has failed its trial.
+    pub fn get_undo_build(&self, cluster: &Cluster) -> Build {
+        let running = self.revisions.running;
+        let is_skipped =
+            !cluster.is_version_6() || self.revisions.has_failed(running.revision_index);
+        self.get_open_trial().filter(|_| is_skipped).map_or(running, |trial| trial.previous)
+    }
+
+    /// Returns whether the holder and any target run the revision that `goal` names.
+    pub fn has_reached_goal(&self, goal: MoveGoal) -> bool {
+        let index = self.revisions.running.revision_index;
+        goal.get_revision_index() == Some(index)
+            && self.route.holder.is_some()
+            && self.get_successor().is_none_or(|it| it.build.revision_index == index)
+    }
+
     /// Records `deployment`, unless it only anticipates an unfinished one of the same revision.
     pub(super) fn record_or_join_deployment(&mut self, deployment: Deployment, cluster: &Cluster) {
         let joined = (self.get_unfinished_deployment())
@@ -88,7 +105,7 @@ impl ServiceRecord {
         let version = (self.iter_moves(MovePhase::Queued))
             .filter(|it| it.goal == MoveGoal::UseLatest && it.request.mode == MoveMode::Move)
             .find_map(|it| it.status.operation_id)?;
-        let previous = self.get_open_trial().map_or(self.revisions.running, |trial| trial.previous);
+        let previous = self.get_undo_build(cluster);
         self.revisions.record_deployment(Deployment { version, previous, revision_index }, cluster);
         Some(())
     }

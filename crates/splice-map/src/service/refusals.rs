@@ -33,6 +33,11 @@ impl ServiceRecord {
         self.get_holder()?.move_refusal.as_deref()
     }
 
+    /// Returns why only a takeover can give the service a new process for `goal`.
+    pub fn get_permanent_refusal(&self, goal: MoveGoal) -> Option<&str> {
+        self.get_move_refusal().or(self.get_deployment_refusal(goal))
+    }
+
     /// Returns why a move with `goal` would be refused now, as far as control knows.
     pub fn find_known_refusal(&self, goal: MoveGoal) -> Option<&str> {
         let goal = self.restrict_goal(goal);
@@ -57,7 +62,10 @@ impl ServiceRecord {
     /// Returns what a forced move with `goal` would lose, as far as control knows.
     pub fn predict_forced_loss(&self, goal: MoveGoal) -> Option<String> {
         let cause = self.find_known_refusal(goal).filter(|_| self.is_revision_known())?;
-        Some(match self.get_move_refusal().or(self.get_deployment_refusal(goal)) {
+        Some(match self.get_permanent_refusal(goal) {
+            Some(_) if goal == MoveGoal::ReplaceProgram => {
+                format!("if its program was replaced, loses its state and clients: {cause}")
+            }
             Some(_) => format!("loses its state and clients: {cause}"),
             None => format!("may lose clients or its state: {cause}"),
         })

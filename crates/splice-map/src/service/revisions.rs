@@ -8,7 +8,7 @@ use splice_api::{OperationId, ServiceRevision, ServiceSpec};
 use splice_proto::id::{Epoch, MapVersion};
 
 use super::{MoveRecord, ServiceRecord};
-use crate::{FormatVersion, Since3, Since4, state::Cluster};
+use crate::{FormatVersion, Since3, Since4, Since6, state::Cluster};
 
 /// The digest of program files that no agent has reported.
 pub(super) const UNKNOWN_PROGRAM: u64 = 0;
@@ -52,6 +52,9 @@ pub(crate) struct Revisions {
     /// The digests of failed revisions that the definition had before, oldest first.
     #[serde(with = "As::<Since4>")]
     failed_digests: Vec<u32>,
+    /// The operation that has counted the holder as a lost target. A takeover adds the state to that.
+    #[serde(with = "As::<Since6>")]
+    pub charged_operation_id: Option<OperationId>,
 }
 
 /// A change of the running revision, which a rollback reverses.
@@ -132,6 +135,13 @@ impl Revisions {
 
     pub fn has_failed_pending(&self) -> bool {
         self.is_latest_failed && self.get_pending_index().is_some()
+    }
+
+    pub fn has_failed(&self, index: u32) -> bool {
+        match self.others.get(&index) {
+            Some(revision) => self.failed_digests.contains(&revision.compute_digest()),
+            None => self.is_latest_failed,
+        }
     }
 
     /// Records that the revision `index` has failed, if a later deployment could start it again.

@@ -113,13 +113,14 @@ impl ServiceRecord {
         let (operation_id, goal, is_cancelled) =
             (record.status.operation_id, record.goal, record.is_cancelled);
         let subjects = self.list_trial_subjects(record, build);
+        let undo_build = self.get_undo_build(cluster);
         let replaced = std::mem::replace(&mut self.revisions.running, build);
         let previous = self.get_open_trial().map_or(replaced, |trial| trial.previous);
         if goal == MoveGoal::UseLatest && build.revision_index != replaced.revision_index {
             let (version, revision_index) =
                 (operation_id.unwrap_or(cluster.version), build.revision_index);
             self.record_or_join_deployment(
-                Deployment { version, previous, revision_index },
+                Deployment { version, previous: undo_build, revision_index },
                 cluster,
             );
             if !is_cancelled {
@@ -134,7 +135,7 @@ impl ServiceRecord {
         let at_ms = cluster.time_ms;
         cluster.record_progress(operation_id, &[]);
         self.trial.take_if(|_| build != replaced);
-        self.activation = None;
+        (self.activation, self.revisions.charged_operation_id) = (None, None);
         if subjects.is_empty() {
             self.activation = operation_id.map(|operation_id| Activation { operation_id, at_ms });
             // A build may fail a fixed time after each start, so one process must last the trial.
@@ -180,17 +181,18 @@ impl ServiceRecord {
     }
 
     /// Handles an exit that a replica of the same build has survived. The trial starts again.
+    /// [`Self::attribute_exit`] has counted the exit, which earlier versions did here once more.
     pub(super) fn fail_open_trial(&mut self, reason: &str, cluster: &mut Cluster) {
         if !self.repeat_unverified_trial(cluster)
             && let Some(trial) = &mut self.trial
             && (!trial.has_passed
-                || trial
-                    .operation_id
+                || (trial.operation_id.filter(|_| !cluster.is_version_6()))
                     .is_some_and(|id| cluster.count_exit(id, &self.spec.name, reason)))
         {
             trial.started_at_ms = cluster.time_ms;
             self.fail_trial(reason, cluster);
         }
+        self.revisions.charged_operation_id = None;
     }
 
     /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback,
@@ -235,6 +237,9 @@ impl ServiceRecord {
             trial.previous == running || !(is_watched || is_repeated)
         });
         self.activation = None;
+        if let Some(operation_id) = self.revisions.charged_operation_id.take() {
+            cluster.count_state_loss(operation_id);
+        }
     }
 
     /// Counts the exit of the holder against the operation that has deployed or just activated it.
@@ -254,6 +259,9 @@ impl ServiceRecord {
             && cluster.time_ms.saturating_sub(at_ms) < ATTRIBUTION_PERIOD_MS
         {
             cluster.record_tried_loss(operation_id, &self.spec.name, reason);
+            if cluster.is_version_6() && cluster.is_watching(operation_id) {
+                self.revisions.charged_operation_id = Some(operation_id);
+            }
         }
     }
 
@@ -265,6 +273,7 @@ impl ServiceRecord {
         }
         if let Some(operation_id) = trial.operation_id.take() {
             cluster.record_untried_loss(operation_id, &self.spec.name, reason);
+            self.revisions.charged_operation_id = cluster.is_version_6().then_some(operation_id);
         }
     }
 }

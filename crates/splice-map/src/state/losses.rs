@@ -72,6 +72,14 @@ impl LossKind {
     }
 }
 
+impl Losses {
+    /// Returns whether a recent record shows that `service` has lost its state after `since_ms`.
+    pub fn has_lost_state(&self, service: &str, since_ms: u64) -> bool {
+        (self.recent.iter())
+            .any(|it| it.kind.is_state_lost() && it.at_ms > since_ms && it.subject == service)
+    }
+}
+
 impl GatewayLoss {
     pub fn is_same_event(&self, other: &Self) -> bool {
         (self.at_ms, &self.gateway) == (other.at_ms, &other.gateway)

@@ -68,21 +68,41 @@ impl Cluster {
     }
 
     /// Returns whether this exit of a new build counts as a loss. After the operation has finished,
-    /// the first does not, nor do a few in a large fleet, because tried builds crash too.
+    /// those of one service do not, nor those of a few in a large fleet, because tried builds crash
+    /// too. An operation that has moved only one service counts its second exit.
     pub fn count_exit(&mut self, id: OperationId, service: &str, reason: &str) -> bool {
+        let is_version_6 = self.is_version_6();
         let Some((watch, operation)) = self.late_watches.get_mut(&id).zip(self.operations.get(&id))
         else {
             return self.is_watching(id);
         };
         let max_count = (operation.completed_count / COMPLETED_MOVES_PER_LOSS).max(1) as usize;
+        if is_version_6 && operation.completed_count > 1 && operation.halt_reason.is_none() {
+            watch.late_exits.retain(|(name, _)| name != service);
+        }
+        let finished_at_ms = operation.finished_at_ms.unwrap_or(0);
         if operation.halt_reason.is_none() && watch.late_exits.len() < max_count {
             watch.late_exits.push((service.to_owned(), strip_process_output(reason).to_owned()));
             return false;
         }
         for (service, reason) in mem::take(&mut watch.late_exits) {
             self.count_loss(id, &service, &reason);
+            if self.losses.has_lost_state(&service, finished_at_ms) {
+                self.count_state_loss(id);
+            }
         }
         true
+    }
+
+    /// Records that a lost target of the operation has restarted empty.
+    pub fn count_state_loss(&mut self, id: OperationId) {
+        if self.is_version_6()
+            && self.get_watch(id).is_some()
+            && let Some(operation) = self.operations.get_mut(&id)
+        {
+            operation.state_loss_count += 1;
+            self.topics.push(Topic::Operation(id));
+        }
     }
 
     pub fn record_failed_program(&mut self, digest: u64) {

@@ -7,7 +7,7 @@ use crate::{fleet::*, revisions::*, rollouts::build_rollout};
 impl Fleet {
     /// Runs for `duration_s`. Each second, `get_clients` gives the connections of each holder, and
     /// how many of them it resets.
-    fn run_with_clients(
+    pub fn run_with_clients(
         &mut self,
         duration_s: u64,
         get_clients: impl Fn(&AgentInstance) -> (u64, u64),
@@ -103,14 +103,14 @@ fn server_errors_halt_a_rollout() {
 #[test]
 fn resets_after_a_rollout_reverse_it_only_within_its_late_watch() {
     for (delay_ms, reset_s, expected) in
-        [(60_000, 1, "bad"), (60_000, 5, "server"), (601_000, 5, "bad")]
+        [(60_000, 1, "bad"), (60_000, 15, "bad"), (60_000, 25, "server"), (601_000, 25, "bad")]
     {
         let mut fleet = Fleet::with_programs(6, None);
         fleet.set_command(0..6, "bad");
         assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
         fleet.replace_leader();
         fleet.run_for(delay_ms);
-        fleet.run_with_clients(reset_s, |it| (1, u64::from(it.service_name == "s3")));
+        fleet.run_with_clients(reset_s, |it| (1, u64::from(*it.service_name >= *"s4")));
         fleet.run_for(5_000);
         assert_eq!((fleet.count_holders(expected), fleet.count_takeovers()), (6, 0));
         let problems = fleet.list_problem_subjects(ProblemKind::OperationHalted);

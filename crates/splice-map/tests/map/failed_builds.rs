@@ -7,6 +7,7 @@ use splice_map::Command;
 
 use crate::{fleet::*, revisions::*, rollouts::*};
 
+mod late_faults;
 mod withheld_starts;
 
 #[test]
@@ -85,14 +86,15 @@ fn exits_after_a_rollout_reverse_it_unless_they_are_rare() {
         let mut fleet = Fleet::with_programs(service_count, None);
         fleet.set_command(0..service_count, "bad");
         assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());
-        for _ in 0..exit_count {
+        for index in 0..exit_count as usize {
             fleet.run_for(40_000);
-            fleet.report_exit(fleet.get_holder("s0").instance_id);
+            fleet.report_exit(fleet.get_holder(&format!("s{}", index % service_count)).instance_id);
             fleet.run_until_idle();
         }
         assert_eq!(fleet.count_holders(expected), service_count);
-        let lost_count = fleet.get_last_operation(OperationKind::Rollout).lost_count;
-        assert_eq!(lost_count, if expected == "bad" { 0 } else { exit_count });
+        let rollout = fleet.get_last_operation(OperationKind::Rollout);
+        assert_eq!(rollout.lost_count, if expected == "bad" { 0 } else { exit_count });
+        assert_eq!(rollout.state_loss_count, rollout.lost_count);
     }
 }
 

@@ -389,9 +389,17 @@ impl ProblemList {
                 continue;
             }
             if let Some(reason) = &operation.halt_reason {
-                let message = format!(
+                let mut message = format!(
                     "operation {operation_id} halted (targets lost: {lost_count}): {reason}"
                 );
+                let rollback = operation.rollback_id.and_then(|id| map.cluster.operations.get(&id));
+                if let Some(rollback) = rollback.filter(|it| it.failed_count > 0) {
+                    message += &format!(
+                        "; its rollback {} could not move {} services. `splice rollout undo \
+                         --force` restarts those that still run the new revision",
+                        rollback.operation_id, rollback.failed_count
+                    );
+                }
                 let subject = operation_id.to_string();
                 self.add_problem(Warning, ProblemKind::OperationHalted, &subject, message);
             } else if finished_at_ms.is_some() && operation.has_succeeded() {
