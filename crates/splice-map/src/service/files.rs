@@ -22,6 +22,8 @@ pub(crate) struct Files {
     /// The value of `Recovery::failure_count` when a forced takeover was turned into a restart on
     /// the files.
     relaunch_failure_count: Option<u32>,
+    /// The audit trail has said that its moves carry no files.
+    has_left_files: bool,
 }
 
 /// The working directory of one instance.
@@ -310,8 +312,14 @@ impl ServiceRecord {
             if is_image {
                 let source = self.get_instance_mut(source.instance_id?)?;
                 source.directory_status = DirectoryStatus::Moved;
-            } else {
+            } else if source.is_state {
                 self.record_file_loss(&source, "its files", cluster);
+            } else if source.has_files && !std::mem::replace(&mut self.files.has_left_files, true) {
+                let (name, host) = (&self.spec.name, &source.host);
+                let action = format!(
+                    "service {name} has left files on host {host}: its moves carry only its snapshot"
+                );
+                cluster.record_audit("scheduler", action);
             }
         } else if self.route.holder.is_none() && self.get_instance(instance_id).is_none() {
             self.files.candidate = None;

@@ -501,13 +501,16 @@ impl ServiceRecord {
         }
     }
 
-    /// Returns whether the holder or its successor is on `host`.
+    /// Returns whether the holder or its successor is on `host`, or the next holder must start there.
     pub fn is_running_on(&self, host: &str) -> bool {
-        self.instances.iter().any(|instance| {
-            instance.directive == Directive::Run
-                && instance.host == host
-                && !self.is_any_replica(instance.id())
-        })
+        let awaits_host =
+            self.route.holder.is_none() && self.files.get_required_host() == Some(host);
+        awaits_host
+            || self.instances.iter().any(|instance| {
+                instance.directive == Directive::Run
+                    && instance.host == host
+                    && !self.is_any_replica(instance.id())
+            })
     }
 
     /// Stops a target that can never activate, then requeues or finishes its move.

@@ -1,21 +1,26 @@
 //! Which copy of a server's files the next generation gets, after faults around a move's release.
 
 use splice_api::{AgentReport, DirectoryOrigin, DirectoryStatus, InstanceReport};
-use splice_map::LossKind;
+use splice_map::{Command, LossKind};
 use splice_proto::{id::InstanceId, route::Grant};
 
-use crate::fleet::{Fleet, build_release};
+use crate::fleet::{Fleet, build_move, build_release};
 
 /// Returns the source, the grant and the target's host of a move of a server with files on `h0`.
 fn grant_move_with_files() -> (Fleet, InstanceId, Grant, String) {
+    let mut fleet = create_server_with_files();
+    let (source_id, grant) = fleet.grant_move();
+    let host = fleet.get_service("s0").target.unwrap().host;
+    (fleet, source_id, grant, host)
+}
+
+fn create_server_with_files() -> Fleet {
     let mut fleet = Fleet::with_service();
     fleet.run_until_idle();
     let holder_id = fleet.get_holder("s0").instance_id;
     fleet.report(holder_id, InstanceReport::MovesAsImage);
     report_files(&mut fleet, "h0", holder_id, true);
-    let (source_id, grant) = fleet.grant_move();
-    let host = fleet.get_service("s0").target.unwrap().host;
-    (fleet, source_id, grant, host)
+    fleet
 }
 
 fn report_files(fleet: &mut Fleet, host: &str, instance_id: InstanceId, is_activated: bool) {
@@ -77,4 +82,28 @@ fn lost_target_that_may_have_served_is_awaited_and_then_recorded() {
     let loss = fleet.map.list_losses().pop().unwrap();
     assert_eq!(loss.kind, LossKind::FilesLost);
     assert!(loss.description.ends_with(&format!("host {host}")), "{}", loss.description);
+}
+
+#[test]
+fn evacuation_includes_a_server_that_is_about_to_restart_on_the_host() {
+    let mut fleet = create_server_with_files();
+    fleet.report_exit(fleet.get_holder("s0").instance_id);
+    fleet.start_operation(Command::Evacuate { host: "h0".into(), request: Default::default() });
+    assert_eq!(find_inheritance(&mut fleet).0, "h0");
+    fleet.run_until_idle();
+    assert_ne!(fleet.get_holder("s0").host, "h0");
+}
+
+#[test]
+fn first_move_that_leaves_files_behind_is_audited() {
+    let mut fleet = Fleet::with_service();
+    fleet.run_until_idle();
+    for _ in 0..2 {
+        let holder = fleet.get_holder("s0");
+        report_files(&mut fleet, &holder.host, holder.instance_id, true);
+        let epoch = fleet.run_move(build_move("s0")).epoch.unwrap();
+        fleet.report(fleet.get_holder("s0").instance_id, InstanceReport::Active { epoch });
+    }
+    let audit = fleet.map.list_audit(&Default::default());
+    assert_eq!(audit.iter().filter(|it| it.action.contains("has left files on host")).count(), 1);
 }
