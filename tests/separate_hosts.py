@@ -15,6 +15,10 @@ from forwarded_server import NOBODY_ID, EvaluatingClient, build_evaluating_comma
 STARTUP = "import fcntl, mmap, tempfile; from pathlib import Path"
 # Arguments: the host's directory, the mount point of its disk, and the agent's command.
 MOUNT_SCRIPT = 'mount --bind "$1/tmp" /tmp && mount --bind "$1/disk" "$2" && shift 2 && exec "$@"'
+# Arguments: the host's name, and the agent's command.
+SET_HOST_NAME = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"']
+# A declared file directly in a temporary directory makes the server use the host's directories.
+SHARED_TEMPORARY_OPTION = "--disposable-path=/tmp/unused"
 
 
 @dataclass
@@ -53,6 +57,22 @@ class SeparateHosts:
         command = build_evaluating_command(*options, startup=STARTUP)
         return EvaluatingClient(self.create_service(name, command))
 
+    @contextlib.contextmanager
+    def connect_to_neighbor(self, service_name: str) -> Iterator[EvaluatingClient]:
+        """Run another service on the host of `service_name`."""
+        name, port = f"{service_name}-neighbor", self.cluster.allocate_port()
+        options = (
+            f"--listen=tcp://0.0.0.0:{port}",
+            f"--host={self.list_host_names(service_name)[0]}",
+        )
+        command = build_evaluating_command(startup=STARTUP)
+        self.cluster.run_command("service", "create", name, *options, "--", *command)
+        try:
+            with EvaluatingClient((self.cluster.gateways[0].public_ip, port)) as client:
+                yield client
+        finally:
+            self.cluster.run_command("service", "delete", name, check=False)
+
     def move_service(self, name: str) -> None:
         source, target = self.list_host_names(name)
         assert not self.cluster.run_json("move", name).get("is_state_lost")
@@ -69,10 +89,19 @@ class SeparateHosts:
 
 @pytest.fixture(scope="module", name="hosts")
 def run_separate_hosts() -> Iterator[SeparateHosts]:
-    """Run the agents with Landlock, as `nobody`, or as the current user unless that is root."""
+    with start_separate_hosts() as hosts:
+        yield hosts
+
+
+@contextlib.contextmanager
+def start_separate_hosts(is_root: bool = False) -> Iterator[SeparateHosts]:
+    """Run the agents with Landlock, as `nobody`, or as the current user unless that is root.
+
+    With `is_root` they run as root, and each has its own host name.
+    """
     if os.geteuid() == 0:
-        unshare = ["unshare", "--mount"]
-        prefix = ["setpriv", f"--reuid={NOBODY_ID}", f"--regid={NOBODY_ID}", "--clear-groups"]
+        unshare, user_id = ["unshare", "--mount"], 0 if is_root else NOBODY_ID
+        prefix = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
     else:
         unshare = ["unshare", "--mount", "--map-current-user", "--keep-caps"]
         prefix = ["setpriv", "--inh-caps=-all", "--ambient-caps=-all"]
@@ -94,6 +123,7 @@ def run_separate_hosts() -> Iterator[SeparateHosts]:
             agent.kill()
             paths = [str(directory / agent.name), str(hosts.disk_path)]
             agent.command[:0] = [*unshare, "sh", "-c", MOUNT_SCRIPT, "sh", *paths, *prefix]
+            agent.command[:0] = [*SET_HOST_NAME, agent.name] if is_root else []
             cluster.restart_node(agent)
             wait_until(agent.is_ready, f"the readiness of {agent.name}")
         yield hosts

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import wait_until
+from forwarded_server import find_server_pid
 from separate_hosts import (
     SeparateHosts,
     allocate_service_name,  # noqa: F401
@@ -81,8 +82,5 @@ def test_open_transaction_moves(hosts: SeparateHosts, name: str, server: str) ->
         for table in "pending", "committed":
             assert run_new(f"select sum(value) from {table};") == str(expected)
 
-    def list_sockets(host: str) -> list[Path]:
-        return [it for it in hosts.translate_path(host, "/tmp").iterdir() if it.is_socket()]
-
-    assert len(list_sockets(target)) == 1
-    wait_until(lambda: not list_sockets(source), "the removal of the source's socket")
+    private_directory = Path(f"/proc/{find_server_pid(hosts.cluster, name)}/root/tmp")
+    assert sum(it.is_socket() and not it.is_symlink() for it in private_directory.iterdir()) == 1

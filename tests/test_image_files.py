@@ -14,6 +14,7 @@ from forwarded_server import (
     create_tcp_service,
 )
 from separate_hosts import (
+    SHARED_TEMPORARY_OPTION,
     SeparateHosts,
     allocate_service_name,  # noqa: F401
     create_public_directory,
@@ -104,7 +105,7 @@ def test_calls_without_a_lasting_effect_do_not_refuse(hosts: SeparateHosts, name
 
 
 def test_temporary_files_move_and_leave_the_source(hosts: SeparateHosts, name: str) -> None:
-    with hosts.connect_to_new_server(name) as client:
+    with hosts.connect_to_new_server(name, SHARED_TEMPORARY_OPTION) as client:
         source, target = hosts.list_host_names(name)
         directory = Path(f"/tmp/{name}")
         setup = f"""
@@ -135,7 +136,7 @@ view = mmap.mmap(file.fileno(), 5); os.chdir(directory)
 
 
 def test_temporary_file_never_replaces_one_of_the_target(hosts: SeparateHosts, name: str) -> None:
-    with hosts.connect_to_new_server(name) as client:
+    with hosts.connect_to_new_server(name, SHARED_TEMPORARY_OPTION) as client:
         (source, target), path = hosts.list_host_names(name), f"/tmp/{name}"
         client.execute(f"for suffix in '', '-a', '-z': Path('{path}' + suffix).write_text('own')")
         hosts.translate_path(target, path).write_text("foreign")
@@ -144,6 +145,44 @@ def test_temporary_file_never_replaces_one_of_the_target(hosts: SeparateHosts, n
         assert hosts.translate_path(source, path).read_text() == "own"
         target_directory = hosts.translate_path(target, "/tmp")
         wait_until(lambda: not list(target_directory.glob(f"{name}-*")), "the cleanup")
+
+
+def test_contended_lock_file_in_the_hosts_directory_moves(hosts: SeparateHosts, name: str) -> None:
+    setup = f"""
+path = '/tmp/{name}.lock'
+def run_worker():
+    for _ in range(300):
+        try:
+            os.close(os.open(path, os.O_CREAT | os.O_EXCL))
+            os.unlink(path)
+        except FileExistsError:
+            pass
+workers = [threading.Thread(target=run_worker) for _ in range(8)]
+for it in workers: it.start()
+for it in workers: it.join()
+Path(path).write_text('held')
+"""
+    with hosts.connect_to_new_server(name, SHARED_TEMPORARY_OPTION) as client:
+        assert client.execute(setup) is None
+        hosts.move_service(name)
+        assert client.evaluate("Path(path).read_text()") == "held"
+
+
+def test_read_only_temporary_directory_moves_and_an_unreadable_one_refuses(
+    hosts: SeparateHosts, name: str
+) -> None:
+    with hosts.connect_to_new_server(name, SHARED_TEMPORARY_OPTION) as client:
+        source, _ = hosts.list_host_names(name)
+        client.execute(f"cache = Path('/tmp/{name}'); cache.mkdir(); (cache / 'module').touch()")
+        client.execute("cache.chmod(0o600)")
+        assert "module, which cannot be read" in hosts.attempt_refused_move(name)
+        client.execute("cache.chmod(0o555)")
+        hosts.move_service(name)
+        assert client.evaluate("os.listdir(cache), cache.stat().st_mode & 0o777") == (
+            ["module"],
+            0o555,
+        )
+        wait_until(lambda: not hosts.translate_path(source, f"/tmp/{name}").exists(), "the removal")
 
 
 def test_descriptor_of_read_only_file_stays_writable(hosts: SeparateHosts, name: str) -> None:
@@ -220,7 +259,9 @@ def test_jvm_moves_with_its_counters(hosts: SeparateHosts, name: str, has_other_
     source_file.write_text(COUNTING_SERVER)
     for path in hosts.directory.glob("*/tmp/hsperfdata_*/*"):
         path.unlink()
-    command = wrap_in_sidecar(["java", str(source_file)], "--forward=127.0.0.1:0")
+    command = wrap_in_sidecar(
+        ["java", str(source_file)], "--forward=127.0.0.1:0", SHARED_TEMPORARY_OPTION
+    )
     with socket.create_connection(hosts.create_service(name, command), TIMEOUT_S) as client:
         source, target = hosts.list_host_names(name)
         (source_path,) = hosts.translate_path(source, "/tmp").glob("hsperfdata_*/2")

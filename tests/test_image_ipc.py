@@ -9,6 +9,7 @@ from forwarded_server import (
     TIMEOUT_S,
 )
 from separate_hosts import (
+    SHARED_TEMPORARY_OPTION,
     SeparateHosts,
     allocate_service_name,  # noqa: F401
     run_separate_hosts,  # noqa: F401
@@ -99,7 +100,7 @@ def test_posix_semaphore_and_shared_memory_keep_their_names(
 
 
 def test_unix_socket_replaces_only_a_stale_file(hosts: SeparateHosts, name: str) -> None:
-    with hosts.connect_to_new_server(name) as client:
+    with hosts.connect_to_new_server(name, SHARED_TEMPORARY_OPTION) as client:
         path = f"/tmp/{name}.sock"
         client.execute(f"server = socket.create_server({path!r}, family=socket.AF_UNIX)")
         target_path = str(hosts.translate_path(hosts.list_host_names(name)[1], path))

@@ -140,8 +140,7 @@ def describe_file(file):
             assert client.evaluate("list(map(describe_file, files))") == descriptions
         link = f"os.link(f'/proc/self/fd/{{linkable.fileno()}}', '/tmp/{name}', src_dir_fd=0)"
         assert client.execute(link) is None
-        path = hosts.translate_path(hosts.list_host_names(name)[0], f"/tmp/{name}")
-        assert path.read_bytes()[:3] == b"\7\7\7"
+        assert client.evaluate(f"Path('/tmp/{name}').read_bytes()[:3]") == b"\7\7\7"
 
 
 def test_clocks_continue_under_another_vdso(hosts: SeparateHosts, name: str) -> None:

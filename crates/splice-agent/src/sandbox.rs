@@ -35,7 +35,7 @@ impl Sandbox {
     /// Fails if the kernel does not enforce Landlock.
     pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
         let mut sandbox = Self { protected_paths, filter: None };
-        sandbox.resolve_paths()?.build_ruleset(&[], None, None)?;
+        sandbox.resolve_paths()?.build_ruleset(&[], Vec::new(), None)?;
         let is_enforced = |access: AccessFs| {
             let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
             ruleset.handle_access(access).is_ok()
@@ -69,11 +69,11 @@ impl Sandbox {
     }
 
     /// Returns a ruleset that withholds the protected paths, except `own_paths` below them.
-    /// `proc_directory` is a new mount of `/proc`, which the rule for the host's does not cover.
+    /// `own_directories` are new mounts, such as `/proc`, which the rules for the host's do not cover.
     pub fn build_ruleset(
         &self,
         own_paths: &[&PathBuf],
-        proc_directory: Option<OwnedFd>,
+        own_directories: Vec<OwnedFd>,
         readable_directory: Option<&Path>,
     ) -> Result<OwnedFd> {
         // Listing stays allowed, or no instance could list `/`.
@@ -88,7 +88,7 @@ impl Sandbox {
                 ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
             }
         }
-        if let Some(descriptor) = proc_directory {
+        for descriptor in own_directories {
             ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
         }
         if let Some(path) = readable_directory {

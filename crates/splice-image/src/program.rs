@@ -5,6 +5,8 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::engine::ProgramState;
 use crate::{HostRequirements, Refusal};
 
@@ -35,6 +37,26 @@ pub struct PathOptions {
     pub temporary: Vec<PathBuf>,
     /// Exceptions from `temporary`.
     pub persistent: Vec<PathBuf>,
+    /// They move whole. A target uses them only for a program that has them on its source.
+    pub private: Vec<PrivateDirectory>,
+}
+
+/// A temporary directory of the program alone. It has a link to each entry of the host's.
+#[derive(Clone, Debug)]
+pub struct PrivateDirectory {
+    pub path: PathBuf,
+    /// Where the program sees the host's directory of that path.
+    pub alias_path: PathBuf,
+    /// The private directory, as the caller names it.
+    pub storage_path: PathBuf,
+}
+
+/// What a program has kept from its first host. The default is that of an image of release 0.5.0.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostView {
+    pub has_private_directories: bool,
+    /// `None` for the name of its current host.
+    pub host_name: Option<Vec<u8>>,
 }
 
 /// A process tree that can move. A thread of the engine traces it until it has exited.

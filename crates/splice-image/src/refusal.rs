@@ -44,7 +44,8 @@ impl fmt::Display for Refusal {
             (Some(name), _) => write!(formatter, "process {name:?} ")?,
             (None, _) => write!(formatter, "the program ")?,
         }
-        self.cause.fmt(formatter)
+        // An operator knows a file by the host's path, and declares it by that.
+        formatter.write_str(&self.cause.to_string().replace(" /splice-host/", " /"))
     }
 }
 

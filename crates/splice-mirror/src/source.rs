@@ -18,6 +18,7 @@ use crate::{
     Attributes, Change, DirectoryId, EntryPath, FileIdentity, Kind, MirrorError, MirrorRecord,
     attributes::{read_extended_attributes, read_flags},
     content::SentContent,
+    is_link_into,
 };
 
 /// File times advance in clock ticks, so a write this soon after a change may leave them equal.
@@ -48,6 +49,7 @@ pub struct MirrorSource {
     /// `None` for all entries.
     selected_paths: Option<BTreeSet<PathBuf>>,
     partly_copied_path: Option<PathBuf>,
+    link_directory: Option<PathBuf>,
 }
 
 struct Node {
@@ -78,6 +80,7 @@ impl MirrorSource {
             next_file_id: 0,
             selected_paths: None,
             partly_copied_path: None,
+            link_directory: None,
         }
     }
 
@@ -86,6 +89,17 @@ impl MirrorSource {
     /// the ancestors belong to the target's user.
     pub fn select_paths(&mut self, paths: impl IntoIterator<Item = PathBuf>) {
         self.selected_paths = Some(paths.into_iter().collect());
+    }
+
+    /// Omits the root's entries for which [`is_link_into`] holds.
+    pub fn ignore_links_into(&mut self, link_directory: PathBuf) {
+        self.link_directory = Some(link_directory);
+    }
+
+    /// Returns whether the root has an entry that a round would copy.
+    pub fn has_entries(&self) -> Result<bool, MirrorError> {
+        let mut entries = fs::read_dir(&self.root).map_err(wrap_error(Path::new("")))?;
+        Ok(entries.any(|entry| !entry.is_ok_and(|it| self.is_ignored_link(&it))))
     }
 
     /// Copies one round. It is exact if the program stays stopped, at `writer.stop_time`, until it ends.
@@ -171,6 +185,15 @@ impl MirrorSource {
         nodes.find(|(_, node)| (node.device, node.inode) == identity).map(|(path, _)| &**path)
     }
 
+    /// A link that has just been removed counts too.
+    fn is_ignored_link(&self, entry: &fs::DirEntry) -> bool {
+        self.link_directory.as_ref().is_some_and(|directory| {
+            entry.file_type().is_ok_and(|it| it.is_symlink())
+                && (is_link_into(&entry.path(), directory)
+                    || entry.metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound))
+        })
+    }
+
     fn list_entries(&self) -> Result<Listing, MirrorError> {
         let metadata = self.root.metadata().map_err(wrap_error(Path::new("")))?;
         let mut listing = Listing::from([(PathBuf::new(), (Kind::Directory, metadata))]);
@@ -197,6 +220,9 @@ impl MirrorSource {
             let entries = ignore_absence(fs::read_dir(&*opened), &directory)?;
             for entry in entries.into_iter().flatten() {
                 let Some(entry) = ignore_absence(entry, &directory)? else { break };
+                if directory.parent().is_none() && self.is_ignored_link(&entry) {
+                    continue;
+                }
                 let path = directory.join(entry.file_name());
                 let Some(metadata) = ignore_absence(entry.metadata(), &path)? else { continue };
                 let Some(kind) = read_kind(&entry.path(), &path, &metadata)? else { continue };

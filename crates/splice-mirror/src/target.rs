@@ -20,6 +20,7 @@ use rustix::{
 use crate::{
     Attributes, Change, DirectoryId, EntryPath, FileIdentity, Kind, MirrorError, MirrorRecord,
     attributes::{replace_extended_attributes, replace_flags},
+    is_link_into,
 };
 
 /// Concurrent syncs share the file system's journal commits and the disk's cache flushes.
@@ -38,6 +39,7 @@ pub struct MirrorTarget {
     identities: BTreeMap<PathBuf, [FileIdentity; 2]>,
     /// The files and directories that have changed since the last [`Self::sync_changes`].
     unsynced_paths: BTreeSet<PathBuf>,
+    link_directory: Option<PathBuf>,
     /// The file of the latest write.
     open_file: Option<(PathBuf, File)>,
 }
@@ -50,8 +52,14 @@ impl MirrorTarget {
             created_paths: BTreeSet::new(),
             identities: BTreeMap::new(),
             unsynced_paths: BTreeSet::new(),
+            link_directory: None,
             open_file: None,
         }
+    }
+
+    /// Lets the root have entries for which [`is_link_into`] holds. A copy replaces such a link.
+    pub fn ignore_links_into(&mut self, link_directory: PathBuf) {
+        self.link_directory = Some(link_directory);
     }
 
     pub fn apply(
@@ -110,13 +118,25 @@ impl MirrorTarget {
                 let own_id = DirectoryId::read(&self.root)?;
                 self.identities.insert(path.into(), [&own_id, &id].map(|it| (it.device, it.inode)));
                 self.is_shared = id == own_id;
-                if !self.is_shared && fs::read_dir(&self.root)?.next().is_some() {
+                if !self.is_shared
+                    && self.link_directory.is_none()
+                    && fs::read_dir(&self.root)?.next().is_some()
+                {
                     return Err(io::Error::other("the target's directory is not empty"));
                 }
             }
             Change::Create(kind, original) => {
                 let entry = EntryPath::resolve(&self.root, path)?;
-                run_with_access(get_parent(&entry), || self.create_entry(&entry, &kind))?;
+                while let Err(error) =
+                    run_with_access(get_parent(&entry), || self.create_entry(&entry, &kind))
+                {
+                    let is_link =
+                        self.link_directory.as_ref().is_some_and(|it| is_link_into(&entry, it));
+                    if error.kind() != ErrorKind::AlreadyExists || !is_link {
+                        return Err(error);
+                    }
+                    fs::remove_file(&*entry)?;
+                }
                 self.created_paths.insert(path.into());
                 let metadata = entry.symlink_metadata()?;
                 self.identities.insert(path.into(), [(metadata.dev(), metadata.ino()), original]);
@@ -237,7 +257,7 @@ fn get_parent(path: &Path) -> &Path {
 }
 
 /// Repeats `action` with full access to `path`, which an earlier round may have made read-only.
-fn run_with_access<T>(path: &Path, action: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub fn run_with_access<T>(path: &Path, action: impl Fn() -> io::Result<T>) -> io::Result<T> {
     match action() {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
             let permissions = path.metadata()?.permissions();

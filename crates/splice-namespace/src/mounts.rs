@@ -17,6 +17,8 @@ use rustix::{
     process::{chdir, pivot_root},
 };
 
+use crate::temporary::HOST_DIRECTORY;
+
 /// Where a program sees the directory that the agent made for its service. The host's path differs
 /// between hosts, and a program keeps absolute paths in its memory.
 pub const SERVICE_DIRECTORY: &str = "/splice-service";
@@ -36,7 +38,7 @@ pub(crate) fn replace_root(service_directory: Option<&Path>) -> Result<()> {
     let mut sources = Vec::new();
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
-        if path != Path::new("/proc") && path != Path::new(SERVICE_DIRECTORY) {
+        if !["/proc", SERVICE_DIRECTORY, HOST_DIRECTORY].iter().any(|it| path == Path::new(it)) {
             sources.push((path.clone(), path));
         }
     }
@@ -54,13 +56,13 @@ pub(crate) fn replace_root(service_directory: Option<&Path>) -> Result<()> {
     }
 
     let flags = MountFlags::NOSUID | MountFlags::NODEV;
-    mount("tmpfs", STAGING_DIRECTORY, "tmpfs", flags, c"mode=755")
-        .context("cannot mount a tmpfs")?;
+    mount_tmpfs(Path::new(STAGING_DIRECTORY))?;
     chdir(STAGING_DIRECTORY)?;
     for (path, entry) in entries {
         create_entry(path.strip_prefix("/")?, entry)
             .with_context(|| format!("cannot mount {path:?}"))?;
     }
+    fs::create_dir(&HOST_DIRECTORY[1..])?;
     fs::create_dir("proc")?;
     mount("proc", "proc", "proc", flags | MountFlags::NOEXEC, None)
         .context("cannot mount /proc")?;
@@ -70,15 +72,42 @@ pub(crate) fn replace_root(service_directory: Option<&Path>) -> Result<()> {
     Ok(mount_remount("/", flags | MountFlags::BIND | MountFlags::RDONLY, "")?)
 }
 
+/// Covers `directory`, except for the service's own directory in it. Landlock alone would let a
+/// program connect to the Unix sockets of other services, and change their files' attributes.
+pub(crate) fn hide_directory(directory: &Path, service_directory: Option<&Path>) -> Result<()> {
+    let directory = directory.canonicalize()?;
+    let own_path = service_directory.map(Path::canonicalize).transpose()?;
+    mount_tmpfs(&directory)?;
+    if let Some(path) = own_path.filter(|path| path.starts_with(&directory)) {
+        fs::create_dir_all(&path)?;
+        attach_tree(clone_tree(Path::new(SERVICE_DIRECTORY))?, &path)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn mount_tmpfs(path: &Path) -> Result<()> {
+    mount("tmpfs", path, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=755")
+        .with_context(|| format!("cannot mount a tmpfs at {path:?}"))
+}
+
+/// Returns a detached copy of the mounts at and below `path`.
+pub(crate) fn clone_tree(path: &Path) -> io::Result<OwnedFd> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE
+        | OpenTreeFlags::OPEN_TREE_CLOEXEC
+        | OpenTreeFlags::AT_RECURSIVE;
+    Ok(open_tree(CWD, path, flags)?)
+}
+
+pub(crate) fn attach_tree(tree: OwnedFd, path: &Path) -> io::Result<()> {
+    Ok(move_mount(tree, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+}
+
 fn read_entry(path: &Path) -> io::Result<Entry> {
     let file_type = path.symlink_metadata()?.file_type();
     if file_type.is_symlink() {
         return Ok(Entry::Link(path.read_link()?));
     }
-    let flags = OpenTreeFlags::OPEN_TREE_CLONE
-        | OpenTreeFlags::OPEN_TREE_CLOEXEC
-        | OpenTreeFlags::AT_RECURSIVE;
-    let tree = open_tree(CWD, path, flags)?;
+    let tree = clone_tree(path)?;
     Ok(if file_type.is_dir() { Entry::Directory(tree) } else { Entry::File(tree) })
 }
 
@@ -88,5 +117,5 @@ fn create_entry(name: &Path, entry: Entry) -> io::Result<()> {
         Entry::Directory(tree) => fs::create_dir(name).map(|()| tree)?,
         Entry::File(tree) => File::create(name).map(|_| tree)?,
     };
-    Ok(move_mount(tree, "", CWD, name, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+    attach_tree(tree, name)
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io,
+    io::{self, Write},
     os::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::process::ExitStatusExt,
@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, poll},
@@ -24,7 +24,7 @@ use rustix::{
 use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::{
-    SpawnOptions,
+    PrivateDirectory, SpawnOptions,
     channel::{Channel, MAX_DESCRIPTOR_COUNT, expect_descriptors},
     init::Offer,
     spawner::{Request, SocketKind},
@@ -33,6 +33,8 @@ use crate::{
 
 /// Limits the wait for a process that SIGKILL cannot end yet, such as one in a hung disk read.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Limits the wait for the links of the private directories, which are created on a disk.
+const LINK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A batch of sockets takes at most this fraction of the caller's descriptors.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 512;
 
@@ -40,6 +42,8 @@ const DESCRIPTOR_LIMIT_DIVISOR: u64 = 512;
 pub struct Namespaces {
     offer: Offer,
     init_pidfd: OwnedFd,
+    /// The mount namespace with [`Self::get_private_directories`].
+    private_namespace: Option<OwnedFd>,
     sockets: SocketFactory,
 }
 
@@ -66,7 +70,15 @@ impl Namespaces {
     pub fn join(socket: OwnedFd) -> Result<Self> {
         let init = Channel(socket.into());
         init.0.set_read_timeout(Some(EXIT_TIMEOUT))?;
-        let (offer, descriptors) = init.receive_reply()?;
+        let (offer, descriptors) = init.receive_reply::<Offer>()?;
+        let private_namespace = match offer.private_directories.is_empty() {
+            true => None,
+            false => {
+                (&init.0).write_all(&[0])?;
+                init.0.set_read_timeout(Some(LINK_TIMEOUT))?;
+                init.receive_reply::<()>()?.1.pop()
+            }
+        };
         let [init_pidfd, user, pid, mount] = expect_descriptors(descriptors)?;
         let descriptors = vec![init.0.try_clone()?.into(), user, pid, mount];
         let (client, has_ipv6) = SpawnerClient::start(descriptors).inspect_err(|_| {
@@ -74,7 +86,12 @@ impl Namespaces {
             reap_init(&init_pidfd);
         })?;
         let (spawner, unused_sockets) = (Arc::new(client.into()), Arc::default());
-        Ok(Self { offer, init_pidfd, sockets: SocketFactory { spawner, unused_sockets, has_ipv6 } })
+        Ok(Self {
+            offer,
+            init_pidfd,
+            private_namespace,
+            sockets: SocketFactory { spawner, unused_sockets, has_ipv6 },
+        })
     }
 
     /// Returns the pid of init outside the namespaces.
@@ -85,6 +102,11 @@ impl Namespaces {
     /// Returns the host's path of [`SERVICE_DIRECTORY`](crate::SERVICE_DIRECTORY), if that exists.
     pub fn service_directory(&self) -> Option<&Path> {
         self.offer.service_directory.as_deref()
+    }
+
+    /// Returns what [`SpawnOptions::has_private_directories`] gives a process.
+    pub fn get_private_directories(&self) -> &[PrivateDirectory] {
+        &self.offer.private_directories
     }
 
     pub fn sockets(&self) -> &SocketFactory {
@@ -110,7 +132,11 @@ impl Namespaces {
         hook_descriptor: Option<BorrowedFd<'_>>,
     ) -> Result<NamespaceProcess> {
         let mut client = self.sockets.spawner.lock();
-        let (pid, descriptors) = client.send_request(&Request::Spawn(options), hook_descriptor)?;
+        let namespace = options.has_private_directories.then(|| {
+            self.private_namespace.as_ref().map(AsFd::as_fd).context("no directory is private")
+        });
+        let descriptors = Vec::from_iter(namespace.transpose()?.into_iter().chain(hook_descriptor));
+        let (pid, descriptors) = client.send_request(&Request::Spawn(options), &descriptors)?;
         let [pidfd, error_pipe] = expect_descriptors(descriptors)?;
         let pid = Pid::from_raw(pid).ok_or(io::Error::other("the spawner returned pid 0"))?;
         Ok(NamespaceProcess { pid, pidfd, error_pipe: error_pipe.into() })
@@ -126,7 +152,7 @@ impl Namespaces {
             return Ok(None);
         }
         let (status, _) =
-            client.send_request(&Request::Reap { pid: process.pid.as_raw_pid() }, None)?;
+            client.send_request(&Request::Reap { pid: process.pid.as_raw_pid() }, &[])?;
         Ok(Some(ExitStatus::from_raw(status)))
     }
 
@@ -166,7 +192,7 @@ impl SocketFactory {
         }
         let count = if is_tcp { get_batch_size() } else { 1 };
         let (errno, mut sockets) = (self.spawner.lock())
-            .send_request(&Request::CreateSockets { kind, count }, None)
+            .send_request(&Request::CreateSockets { kind, count }, &[])
             .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))?;
         let socket = sockets.pop().ok_or_else(|| io::Error::from_raw_os_error(errno))?;
         unused_sockets.insert(kind, sockets);

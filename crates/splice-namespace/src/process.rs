@@ -54,7 +54,7 @@ const WAIT_STATUS_CORE_FLAG: i32 = 0x80;
 
 /// A process to start. It leads its own process group, reads `/dev/null`, and has the caller's
 /// output and no other descriptor.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct SpawnOptions {
     /// The program, which is searched in the `PATH` of `environment`, and its arguments.
     pub command: Vec<OsString>,
@@ -67,6 +67,10 @@ pub struct SpawnOptions {
     pub clock_offsets_ns: [i64; 2],
     /// Gives it `CAP_CHECKPOINT_RESTORE` and `CAP_SYS_CHROOT` as ambient capabilities, which its tracer must drop.
     pub is_skeleton: bool,
+    /// Gives it [`Namespaces::get_private_directories`](crate::Namespaces::get_private_directories).
+    pub has_private_directories: bool,
+    /// `None` for that of the host.
+    pub host_name: Option<Vec<u8>>,
 }
 
 /// Returns the process's pid outside, its pidfd, and a pipe with the error that precedes `execve`.
@@ -132,6 +136,11 @@ fn execute_program(
     let SpawnOptions { command, environment, working_directory, .. } = options;
     let (program, arguments) = command.split_first().context("the command is empty")?;
     move_into_link_name_space(mount_namespace, None).context("cannot join the mount namespace")?;
+    if let Some(name) = &options.host_name {
+        syscalls::unshare_namespaces(UnshareFlags::NEWUTS)
+            .and_then(|()| Ok(rustix::system::sethostname(name)?))
+            .context("cannot set the host name")?;
+    }
     std::env::set_current_dir(working_directory)
         .with_context(|| format!("cannot change to the directory {working_directory:?}"))?;
     rustix::stdio::dup2_stdin(File::open("/dev/null")?.as_fd())?;

@@ -34,7 +34,8 @@ pub(crate) type SocketKind = (i32, i32, i32);
 pub(crate) enum Request {
     /// The reply is an `errno`, or 0 with at least one socket.
     CreateSockets { kind: SocketKind, count: usize },
-    /// It may have the descriptor of the [`ExecHook`].
+    /// It has the mount namespace with private directories if it needs that, and then may have the
+    /// descriptor of the [`ExecHook`].
     Spawn(SpawnOptions),
     /// `pid` is a process that has exited, as the caller sees it.
     Reap { pid: i32 },
@@ -101,8 +102,10 @@ fn serve_requests(channel: &Channel, mount_namespace: &OwnedFd, exec_hook: ExecH
         let result = match request {
             Request::CreateSockets { kind, count } => Ok(create_sockets(kind, count)),
             Request::Spawn(options) => {
-                let hook = descriptors.first().map(|descriptor| (exec_hook, descriptor.as_fd()));
-                process::spawn_process(&options, mount_namespace.as_fd(), hook)
+                let mut descriptors = descriptors.iter();
+                let private = options.has_private_directories.then(|| descriptors.next()).flatten();
+                let hook = descriptors.next().map(|descriptor| (exec_hook, descriptor.as_fd()));
+                process::spawn_process(&options, private.unwrap_or(mount_namespace).as_fd(), hook)
             }
             Request::Reap { pid } => process::reap_process(pid).map(|status| (status, Vec::new())),
             Request::CloseRetained => Ok((0, Vec::new())),

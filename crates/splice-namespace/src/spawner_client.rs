@@ -38,10 +38,10 @@ impl SpawnerClient {
     pub fn send_request(
         &mut self,
         request: &Request,
-        descriptor: Option<BorrowedFd<'_>>,
+        descriptors: &[BorrowedFd<'_>],
     ) -> Result<(i32, Vec<OwnedFd>)> {
-        match self.exchange_messages(request, descriptor) {
-            Err(_) if self.restart_if_exited()? => self.exchange_messages(request, descriptor),
+        match self.exchange_messages(request, descriptors) {
+            Err(_) if self.restart_if_exited()? => self.exchange_messages(request, descriptors),
             result => result,
         }
     }
@@ -49,16 +49,16 @@ impl SpawnerClient {
     fn exchange_messages(
         &self,
         request: &Request,
-        descriptor: Option<BorrowedFd<'_>>,
+        descriptors: &[BorrowedFd<'_>],
     ) -> Result<(i32, Vec<OwnedFd>)> {
-        self.channel.send(request, descriptor.as_slice())?;
+        self.channel.send(request, descriptors)?;
         let (Reply { value, retained_descriptors }, descriptors) = self.channel.receive_reply()?;
         if retained_descriptors.is_empty() {
             return Ok((value, descriptors));
         }
         let duplicates = self.duplicate_descriptors(&retained_descriptors);
         // The spawner's descriptor of a socket would delay the effect of the caller's `close`.
-        self.exchange_messages(&Request::CloseRetained, None)?;
+        self.exchange_messages(&Request::CloseRetained, &[])?;
         Ok((value, duplicates?))
     }
 

@@ -49,7 +49,7 @@ impl Fixture {
             working_directory: self.namespaces.translate_path(self.directory.path()),
             pid: FIRST_PID,
             clock_offsets_ns: [0, 0],
-            is_skeleton: false,
+            ..SpawnOptions::default()
         };
         edit(&mut options);
         self.namespaces.spawn_process(options, None).unwrap()
@@ -107,7 +107,7 @@ fn drop_kills_a_process_in_another_session() {
         working_directory: "/".into(),
         pid: FIRST_PID,
         clock_offsets_ns: [0, 0],
-        is_skeleton: false,
+        ..SpawnOptions::default()
     };
     // The hook makes the pipe its output.
     let process = fixture.namespaces.spawn_process(options, Some(writer.as_fd())).unwrap();

@@ -180,12 +180,14 @@ impl Capture<'_> {
             launch.is_root_user,
         )?;
         self.writer.send(&Record::Version(FORMAT_VERSION))?;
-        self.writer.send(&Record::Header {
+        let header = Record::Header {
             root_pid: launch.root.pid,
             host,
             required_features: CPU_FEATURES.clone(),
             clocks: self.clocks.take_sample(),
-        })?;
+        };
+        let view = postcard::to_vec(&self.program.get_host_view())?;
+        self.writer.send_with_payload(&header, view.len(), |it| it.copy_from_slice(&view))?;
         if let Some(table) = self.program.monitor.identities.get() {
             self.writer.send(&Record::Identities(table.clone()))?;
         }

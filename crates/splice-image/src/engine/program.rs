@@ -26,7 +26,7 @@ use super::sys::seccomp::install_filter;
 use super::threads::interrupted::InterruptedCalls;
 use super::threads::scheduling::Scheduling;
 use super::tracer::TRACE_OPTIONS;
-use crate::{HostRequirements, ProgramOptions, Refusal};
+use crate::{HostRequirements, HostView, ProgramOptions, Refusal};
 
 pub(crate) struct ProgramState {
     pub options: ProgramOptions,
@@ -34,6 +34,8 @@ pub(crate) struct ProgramState {
     pub supervisor: Supervisor,
     /// The features of the host on which the program started.
     pub cpu_features: BTreeSet<String>,
+    /// `None` while the program sees the name of this host.
+    pub host_name: Option<Vec<u8>>,
     pub file_hashes: HashCache,
     /// The source's thread holds the lock throughout, so a move waits for the previous one's end.
     pub interrupted_calls: Mutex<InterruptedCalls>,
@@ -86,12 +88,18 @@ impl ProgramState {
 
     /// Passes the hook's channel to `spawn`. The calling thread becomes the new process's tracer.
     pub(super) fn launch_skeleton(
-        options: ProgramOptions,
+        mut options: ProgramOptions,
         cpu_features: BTreeSet<String>,
-        spawn: impl FnOnce(OwnedFd),
+        mut view: HostView,
+        spawn: impl FnOnce(HostView, OwnedFd),
     ) -> Result<Self> {
-        let (state, channel, hook_channel) = Self::create(options, cpu_features)?;
-        spawn(hook_channel);
+        // Without private directories here, the first file in one of them refuses the move.
+        options.paths.private.retain(|_| view.has_private_directories);
+        view.has_private_directories = !options.paths.private.is_empty();
+        view.host_name.take_if(|name| *name == read_host_name());
+        let (mut state, channel, hook_channel) = Self::create(options, cpu_features)?;
+        state.host_name = view.host_name.clone();
+        spawn(view, hook_channel);
         receive_launch(channel, state.options.clone(), &state.monitor)?;
         Ok(state)
     }
@@ -103,6 +111,7 @@ impl ProgramState {
     ) -> io::Result<(Self, OwnedFd, OwnedFd)> {
         options.host_working_directory =
             options.host_working_directory.map(std::fs::canonicalize).transpose()?;
+        options.paths.apply_aliases();
         LazyLock::force(&FILTER);
         let family = net::AddressFamily::UNIX;
         let (channel, hook_channel) =
@@ -114,10 +123,18 @@ impl ProgramState {
             hidden_message_sockets: Mutex::default(),
             supervisor: Supervisor::default(),
             cpu_features,
+            host_name: None,
             file_hashes: HashCache::default(),
             interrupted_calls: Mutex::default(),
         };
         Ok((state, channel, hook_channel))
+    }
+
+    pub(super) fn get_host_view(&self) -> HostView {
+        HostView {
+            has_private_directories: !self.options.paths.private.is_empty(),
+            host_name: Some(self.host_name.clone().unwrap_or_else(read_host_name)),
+        }
     }
 
     pub(super) fn get_launch(&self) -> Result<&Launch> {
@@ -135,6 +152,10 @@ impl ProgramState {
             memory_bytes: survey::measure_memory(self),
         }
     }
+}
+
+fn read_host_name() -> Vec<u8> {
+    rustix::system::uname().nodename().to_bytes().into()
 }
 
 /// Seizes the process that runs [`run_exec_hook`], sets the launch, and lets the process continue.

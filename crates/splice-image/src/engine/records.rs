@@ -40,7 +40,8 @@ const IS_COMPRESSED: u8 = 2;
 pub enum Record {
     /// The first record, whose encoding never changes.
     Version(u32),
-    /// The second record.
+    /// The second record. Its payload is a [`HostView`](crate::HostView), which release 0.5.0
+    /// neither sends nor reads.
     Header {
         root_pid: i32,
         host: HostIdentity,

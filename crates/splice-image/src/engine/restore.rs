@@ -26,7 +26,7 @@ use super::threads::interrupted::find_interrupted_connect;
 use super::threads::state::ThreadState;
 use crate::events::EventSender;
 use crate::target::TargetCommand;
-use crate::{Cause, ClockOffsets, Program, ProgramOptions, TargetEvent};
+use crate::{Cause, ClockOffsets, HostView, Program, ProgramOptions, TargetEvent};
 
 const SKELETON_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -137,20 +137,26 @@ impl Restorer {
             version == FORMAT_VERSION,
             Cause::IncompatibleTarget(format!("cannot read images of version {version}"))
         );
-        let (Record::Header { root_pid, host, required_features, clocks }, _) =
+        let (Record::Header { root_pid, host, required_features, clocks }, payload) =
             input.receive_record()?
         else {
             bail!("the image has no header")
         };
+        let view =
+            if payload.is_empty() { HostView::default() } else { postcard::from_bytes(&payload)? };
         let clocks = ClockOffsets::continue_from(clocks);
-        let program =
-            ProgramState::launch_skeleton(options, host.cpu_features.clone(), |channel| {
+        let program = ProgramState::launch_skeleton(
+            options,
+            host.cpu_features.clone(),
+            view,
+            |view, channel| {
                 _ = input.events.send(TargetEvent::Spawn {
-                    pid: root_pid,
+                    pid: (root_pid, view),
                     clock_offsets: clocks,
                     channel,
                 })
-            })?;
+            },
+        )?;
         let launch = program.get_launch()?;
         let root = launch.root.clone();
         ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);

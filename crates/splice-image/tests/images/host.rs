@@ -180,6 +180,7 @@ impl Host {
             pid: FIRST_PID,
             clock_offsets_ns: [clocks.monotonic_ns, clocks.boottime_ns],
             is_skeleton,
+            ..SpawnOptions::default()
         };
         let process = self.namespaces.spawn_process(options, Some(channel.as_fd())).unwrap();
         self.root_pid = process.pid.as_raw_pid();

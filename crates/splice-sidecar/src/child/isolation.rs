@@ -70,8 +70,9 @@ impl Drop for NamespaceSource {
 /// Returns how to start `command` with the sidecar's environment and working directory.
 pub(super) fn create_spawn_options(
     namespaces: &Namespaces,
-    command: &[String],
+    arguments: &ChildArguments,
     variable: (&str, &str),
+    has_private_directories: bool,
 ) -> Result<SpawnOptions> {
     let host_directory = namespaces.service_directory().and_then(|path| path.to_str());
     let translate = |text: OsString| match text.to_str().zip(host_directory) {
@@ -84,12 +85,12 @@ pub(super) fn create_spawn_options(
         .map(|(name, value)| (name, translate(value)))
         .chain([(variable.0.into(), variable.1.into())]);
     Ok(SpawnOptions {
-        command: command.iter().map(|word| translate(word.into())).collect(),
+        command: arguments.command.iter().map(|word| translate(word.into())).collect(),
         environment: environment.collect(),
         working_directory: namespaces.translate_path(&env::current_dir()?),
         pid: FIRST_PID,
-        clock_offsets_ns: [0, 0],
-        is_skeleton: false,
+        has_private_directories,
+        ..SpawnOptions::default()
     })
 }
 
@@ -105,7 +106,7 @@ pub(crate) fn create_program_options(
         init_pid: namespaces.init_pid(),
         working_directory: namespaces.service_directory().map(|_| SERVICE_DIRECTORY.into()),
         host_working_directory: namespaces.service_directory().map(Into::into),
-        paths: arguments.paths.create_options(),
+        paths: arguments.paths.create_options(namespaces),
         create_socket: Arc::new(create_socket),
     }
 }

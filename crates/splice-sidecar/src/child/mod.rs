@@ -67,7 +67,7 @@ pub(crate) struct ChildArguments {
     #[arg(long, value_name = "MS", default_value_t = 90_000)]
     save_timeout_ms: u32,
     #[command(flatten)]
-    paths: paths::PathArguments,
+    pub paths: paths::PathArguments,
     /// The service's program and arguments.
     #[arg(last = true, required = true)]
     pub command: Vec<String>,
@@ -131,9 +131,15 @@ impl Child {
         arguments: ChildArguments,
         variable: (&str, &str),
         namespaces: Rc<Namespaces>,
+        has_private_directories: bool,
         channel: Option<BorrowedFd<'_>>,
     ) -> Result<Self> {
-        let options = isolation::create_spawn_options(&namespaces, &arguments.command, variable)?;
+        let options = isolation::create_spawn_options(
+            &namespaces,
+            &arguments,
+            variable,
+            has_private_directories,
+        )?;
         let process = namespaces.spawn_process(options, channel)?;
         process
             .wait_for_exec()
@@ -145,7 +151,7 @@ impl Child {
     pub fn spawn_skeleton(
         arguments: ChildArguments,
         namespaces: Rc<Namespaces>,
-        pid: i32,
+        (pid, view): (i32, splice_image::HostView),
         clock_offsets_ns: [i64; 2],
         channel: BorrowedFd<'_>,
     ) -> Result<Self> {
@@ -156,6 +162,8 @@ impl Child {
             pid,
             clock_offsets_ns,
             is_skeleton: true,
+            has_private_directories: view.has_private_directories,
+            host_name: view.host_name,
         };
         let process = namespaces.spawn_process(options, Some(channel))?;
         Self::new(arguments, process.pid, Supervision::Init(namespaces, process))

@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use splice_image::PathOptions;
+use splice_image::{PathOptions, PrivateDirectory};
+use splice_namespace::Namespaces;
 
 const TEMPORARY_DIRECTORIES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 
@@ -23,7 +24,7 @@ pub(crate) struct PathArguments {
 }
 
 impl PathArguments {
-    pub(super) fn create_options(&self) -> PathOptions {
+    pub(super) fn create_options(&self, namespaces: &Namespaces) -> PathOptions {
         let own_directory = env::var_os("TMPDIR").map(PathBuf::from).filter(|it| it.is_absolute());
         let temporary = TEMPORARY_DIRECTORIES.map(PathBuf::from).into_iter().chain(own_directory);
         PathOptions {
@@ -32,7 +33,27 @@ impl PathArguments {
             temporary: temporary.map(|path| resolve_path(&path)).collect(),
             // A `--working-directory` is never copied or deleted, not even below `/tmp`.
             persistent: env::current_dir().into_iter().collect(),
+            private: Vec::from_iter(namespaces.get_private_directories().iter().cloned().map(
+                |it| PrivateDirectory {
+                    path: it.path,
+                    alias_path: it.alias_path,
+                    storage_path: it.storage_path,
+                },
+            )),
         }
+    }
+
+    /// Returns whether a new child gets private temporary directories. A link can stand only for an
+    /// existing directory, so any other declared path in one of them needs the host's.
+    pub(crate) fn allows_private_directories(&self, namespaces: &Namespaces) -> bool {
+        let PathOptions { shared, disposable, persistent, private, .. } =
+            self.create_options(namespaces);
+        let has_link = |path: &PathBuf, directory: &Path| match path.strip_prefix(directory) {
+            Ok(rest) => rest.iter().next().is_some_and(|name| directory.join(name).is_dir()),
+            Err(_) => true,
+        };
+        let mut paths = shared.iter().chain(&disposable).chain(&persistent);
+        !private.is_empty() && paths.all(|path| private.iter().all(|it| has_link(path, &it.path)))
     }
 }
 

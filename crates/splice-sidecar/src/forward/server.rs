@@ -37,12 +37,17 @@ impl Isolation {
         variable: (&str, &str),
     ) -> Result<(Child, Option<Program>)> {
         let namespaces = self.namespaces.clone();
-        let prepare_program =
-            |()| Program::prepare(create_program_options(&namespaces, &arguments));
+        let is_private = arguments.paths.allows_private_directories(&namespaces);
+        let mut options = create_program_options(&namespaces, &arguments);
+        options.paths.private.retain(|_| is_private);
+        let prepare_program = |()| Program::prepare(options);
         let (program, channel) =
             check_host_support().ok().map(prepare_program).transpose()?.unzip();
         let channel = channel.as_ref().map(AsFd::as_fd);
-        Ok((Child::spawn_in_namespaces(arguments, variable, namespaces, channel)?, program))
+        Ok((
+            Child::spawn_in_namespaces(arguments, variable, namespaces, is_private, channel)?,
+            program,
+        ))
     }
 }
 

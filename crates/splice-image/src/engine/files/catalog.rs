@@ -15,8 +15,8 @@ use super::hashes::{FileVersion, get_version};
 use super::shared_memory::SharedMemoryCopier;
 use super::shared_probe::View;
 use super::{
-    DirectorySource, FileId, FileReference, MAX_CONTENT_BYTES, PathClass, TemporarySource,
-    WriteLog, check_path_exists, has_lost_path, is_deleted,
+    DirectorySource, DisposableAccess, FileId, FileReference, MAX_CONTENT_BYTES, PathClass,
+    TemporarySource, WriteLog, check_path_exists, has_lost_path, is_deleted, is_pending_removal,
 };
 use crate::Cause;
 use crate::engine::batch::Tracee;
@@ -24,7 +24,7 @@ use crate::engine::host::HostDifferences;
 use crate::engine::identities::{FileIdentity, get_identity};
 use crate::engine::memory::mappings::{MappingKind, MapsEntry, parse_mappings};
 use crate::engine::process::Process;
-use crate::engine::program::ProgramState;
+use crate::engine::program::{Launch, ProgramState};
 use crate::engine::records::{Record, RecordWriter};
 use crate::engine::survey::list_processes;
 use crate::engine::tracer::Tracer;
@@ -42,8 +42,8 @@ enum FileKey {
     Unnamed(PathBuf, u64),
     /// The host's pid, the address of offset 0, and the inode of a deleted file's private mapping.
     PrivateMapping(i32, u64, u64),
-    /// The mirror's id of a file in the working directory.
-    Moved(u64),
+    /// The index of a directory that moves whole, and its mirror's id of a file.
+    Moved(usize, u64),
     /// The index of a temporary directory, and its mirror's id of a file.
     Temporary(usize, u64),
     Disposable(PathBuf),
@@ -59,7 +59,7 @@ pub struct FileCatalog<'a> {
     /// The deleted files that were mapped at the last stop.
     examined_identities: Mutex<HashSet<FileIdentity>>,
     shared_memory: Mutex<SharedMemoryCopier>,
-    directory: Mutex<Option<DirectorySource>>,
+    directories: Mutex<Vec<DirectorySource>>,
     pub temporary: Mutex<TemporarySource>,
     /// The mapped files that the target lacks, or has in another version.
     differing_paths: Mutex<HashSet<PathBuf>>,
@@ -67,7 +67,10 @@ pub struct FileCatalog<'a> {
 
 impl<'a> FileCatalog<'a> {
     pub fn new(writer: &'a RecordWriter<'a>, program: &'a ProgramState) -> Result<Self> {
-        let write_log = &program.get_launch()?.write_log;
+        let Launch { write_log, root, .. } = program.get_launch()?;
+        let private = program.options.paths.private.iter();
+        let directories =
+            private.map(|it| DirectorySource::open_private(root, it)).collect::<Result<_>>();
         Ok(Self {
             writer,
             program,
@@ -76,14 +79,14 @@ impl<'a> FileCatalog<'a> {
             unnamed_paths: Mutex::default(),
             examined_identities: Mutex::default(),
             shared_memory: Mutex::default(),
-            directory: Mutex::default(),
+            directories: Mutex::new(directories?),
             temporary: Mutex::new(TemporarySource::new(write_log.clone())),
             differing_paths: Mutex::default(),
         })
     }
 
     pub fn set_directory(&self, directory: DirectorySource) {
-        *self.directory.lock() = Some(directory);
+        self.directories.lock().push(directory);
     }
 
     /// Copies a round of the working directory and the temporary files. Only their files so far
@@ -92,16 +95,17 @@ impl<'a> FileCatalog<'a> {
     /// Returns [`MirrorSource::get_settle_time`](splice_mirror::MirrorSource::get_settle_time).
     pub fn send_directories(&self) -> Result<Option<std::time::Instant>> {
         let state = self.program.monitor.writers.get_writer_state()?;
-        let (mut directory, mut temporary) = (self.directory.lock(), self.temporary.lock());
-        let time =
-            directory.as_mut().map_or(Ok(None), |it| it.send_changes(&state, self.writer))?;
-        Ok(time.max(temporary.send_changes(&state, self.writer)?))
+        let mut time = None;
+        for directory in self.directories.lock().iter_mut() {
+            time = time.max(directory.send_changes(&state, self.writer)?);
+        }
+        Ok(time.max(self.temporary.lock().send_changes(&state, self.writer)?))
     }
 
     /// Fails if the last round has copied only some names of a file. Only a freeze counts them exactly.
     pub fn check_hard_links(&self) -> Result<(), Cause> {
         self.temporary.lock().check_hard_links()?;
-        self.directory.lock().as_ref().map_or(Ok(()), DirectorySource::check_hard_links)
+        self.directories.lock().iter().try_for_each(DirectorySource::check_hard_links)
     }
 
     /// Returns `None` for a file that is neither in the working directory nor temporary.
@@ -112,14 +116,15 @@ impl<'a> FileCatalog<'a> {
             let reference = || Ok(FileReference::Temporary { path: path.into(), directory_index });
             return self.add_file(FileKey::Temporary(directory_index, id), reference).map(Some);
         }
-        let id = self.directory.lock().as_ref().and_then(|it| it.find_file_id(path, inode));
+        let id = (self.directories.lock().iter().enumerate())
+            .find_map(|(index, it)| Some((index, it.find_file_id(path, inode)?)));
         let reference = || Ok(FileReference::Moved { path: path.into() });
-        id.map(|id| self.add_file(FileKey::Moved(id?), reference)).transpose()
+        id.map(|(index, id)| self.add_file(FileKey::Moved(index, id?), reference)).transpose()
     }
 
     /// Returns a path that the file `identity` had in the last round, if it moves.
     pub fn find_moved_path(&self, identity: FileIdentity) -> Option<PathBuf> {
-        let path = self.directory.lock().as_ref().and_then(|it| it.find_path(identity));
+        let path = self.directories.lock().iter().find_map(|it| it.find_path(identity));
         path.or_else(|| self.temporary.lock().find_path(identity))
     }
 
@@ -347,6 +352,11 @@ impl<'a> FileCatalog<'a> {
         let is_writable =
             descriptor.is_some_and(|(_, flags)| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
         let metadata = std::fs::metadata(link)?;
+        if is_pending_removal(path)
+            && let Some(id) = self.add_renamed_file(get_identity(&metadata))?
+        {
+            return Ok(id);
+        }
         if has_lost_path(path, link, &metadata) {
             if let Some(id) = self.add_renamed_file(get_identity(&metadata))? {
                 return Ok(id);
@@ -382,9 +392,16 @@ impl<'a> FileCatalog<'a> {
         match self.write_log.classify_path(path) {
             PathClass::Shared => return self.add_shared_file(path, &File::open(link)?),
             PathClass::Disposable if is_writable => {
-                let reference =
-                    FileReference::Disposable { path: path.into(), mode: metadata.mode() };
-                return self.add_file(FileKey::Disposable(path.into()), || Ok(reference));
+                return self.add_file(FileKey::Disposable(path.into()), || {
+                    Ok(match DisposableAccess::read(self.write_log.get_root(), path, link)? {
+                        Some(access) => {
+                            FileReference::OwnedDisposable { path: path.into(), access }
+                        }
+                        None => {
+                            FileReference::Disposable { path: path.into(), mode: metadata.mode() }
+                        }
+                    })
+                });
             }
             _ => {}
         }

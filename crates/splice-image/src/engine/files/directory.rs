@@ -1,4 +1,4 @@
-//! The working directory, whose files move with the program.
+//! The working directory and the private temporary directories, whose files move with the program.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -9,15 +9,19 @@ use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 use splice_mirror::{MirrorError, MirrorRecord, MirrorSource, MirrorTarget, WriterState};
 
-use crate::Cause;
+use super::{RootDirectory, TemporaryRecord};
 use crate::engine::identities::{FileIdentity, TableBuilder};
 use crate::engine::process::Process;
 use crate::engine::records::{Record, RecordWriter};
+use crate::{Cause, PrivateDirectory};
 
 pub struct DirectorySource {
     /// As the program names it.
     path: PathBuf,
     mirror: MirrorSource,
+    is_private: bool,
+    /// A private directory is not mentioned while it is empty, so any target can take the program.
+    is_started: bool,
     _directory: File,
 }
 
@@ -30,7 +34,14 @@ pub struct DirectoryTarget {
 impl DirectorySource {
     pub fn open(root: &Process, path: &Path) -> Result<Self> {
         let (_directory, own_path) = open_directory(root, path)?;
-        Ok(Self { path: path.into(), mirror: MirrorSource::new(own_path), _directory })
+        let mirror = MirrorSource::new(own_path);
+        Ok(Self { path: path.into(), mirror, is_private: false, is_started: true, _directory })
+    }
+
+    pub fn open_private(root: &Process, directory: &PrivateDirectory) -> Result<Self> {
+        let mut source = Self::open(root, &directory.path)?;
+        source.mirror.ignore_links_into(directory.alias_path.clone());
+        Ok(Self { is_private: true, is_started: false, ..source })
     }
 
     /// Returns [`MirrorSource::get_settle_time`].
@@ -39,15 +50,35 @@ impl DirectorySource {
         state: &WriterState,
         writer: &RecordWriter,
     ) -> Result<Option<Instant>> {
-        let send_record = |record| writer.send(&Record::Directory(record));
+        self.is_started = self.is_started || self.mirror.has_entries()?;
+        if !self.is_started {
+            return Ok(None);
+        }
+        let send_record = |record| {
+            writer.send(&match self.is_private {
+                true => Record::Temporary(TemporaryRecord::Private {
+                    path: self.path.clone().into(),
+                    record,
+                }),
+                false => Record::Directory(record),
+            })
+        };
         self.mirror.send_changes(state, send_record).map_err(convert_mirror_error)?;
         Ok(self.mirror.get_settle_time())
     }
 
     pub fn check_hard_links(&self) -> Result<(), Cause> {
         self.mirror.get_partly_copied_path().map_or(Ok(()), |path| {
-            let text = "which has a hard link outside the working directory";
-            Err(Cause::Descriptor(format!("{}, {text}", self.path.join(path).display())))
+            let name = if self.is_private {
+                self.path.to_string_lossy()
+            } else {
+                "the working directory".into()
+            };
+            let path = self.path.join(path);
+            Err(Cause::Descriptor(format!(
+                "{}, which has a hard link outside {name}",
+                path.display()
+            )))
         })
     }
 
@@ -57,7 +88,9 @@ impl DirectorySource {
 
     /// Returns `None` for a path outside. Only a running program can have a file that the target lacks.
     pub fn find_file_id(&self, path: &Path, inode: u64) -> Option<Result<u64, Cause>> {
-        let id = self.mirror.get_file_id(path.strip_prefix(&self.path).ok()?, inode);
+        let relative_path = path.strip_prefix(&self.path).ok();
+        let relative_path = relative_path.filter(|it| self.is_started || it.parent().is_some())?;
+        let id = self.mirror.get_file_id(relative_path, inode);
         Some(id.ok_or_else(|| describe_changed_file(path)))
     }
 }
@@ -66,6 +99,14 @@ impl DirectoryTarget {
     pub fn open(root: &Process, path: &Path) -> Result<Self> {
         let (_directory, own_path) = open_directory(root, path)?;
         Ok(Self { mirror: MirrorTarget::new(own_path), _directory })
+    }
+
+    pub fn open_private(root: &RootDirectory, directory: &PrivateDirectory) -> Result<Self> {
+        let _directory =
+            root.open_trusted_path(&directory.path, OFlags::PATH | OFlags::DIRECTORY)?;
+        let mut mirror = MirrorTarget::new(get_own_path(&_directory));
+        mirror.ignore_links_into(directory.alias_path.clone());
+        Ok(Self { mirror, _directory })
     }
 
     pub fn apply_record(&mut self, record: MirrorRecord) -> Result<()> {
@@ -105,7 +146,11 @@ pub fn convert_mirror_error(error: anyhow::Error) -> anyhow::Error {
 /// Also returns a path that names it as long as the file is open.
 fn open_directory(root: &Process, path: &Path) -> Result<(File, PathBuf)> {
     let directory = (root.open_path(path, OFlags::PATH | OFlags::DIRECTORY))
-        .with_context(|| format!("open the working directory {}", path.display()))?;
-    let own_path = format!("/proc/self/fd/{}/.", directory.as_raw_fd());
-    Ok((directory, own_path.into()))
+        .with_context(|| format!("open the directory {}", path.display()))?;
+    let own_path = get_own_path(&directory);
+    Ok((directory, own_path))
+}
+
+fn get_own_path(directory: &File) -> PathBuf {
+    format!("/proc/self/fd/{}/.", directory.as_raw_fd()).into()
 }

@@ -1,10 +1,10 @@
 //! Finds or creates the target's equal of each file of the source.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,13 +12,11 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::{MemfdFlags, Mode, OFlags, Timespec, Timestamps, memfd_create};
 
 use super::{
-    DELETED_SUFFIX, FileAttributes, FileId, FileReference, HashCache, RootDirectory,
-    TemporaryTarget,
+    DELETED_SUFFIX, FileAttributes, FileId, FileReference, HashCache, TemporaryTarget, WriteLog,
 };
 use crate::Cause;
 use crate::engine::descriptors::reopen_descriptor;
 use crate::engine::host::HostDifferences;
-use crate::engine::process::Process;
 use crate::engine::program::Launch;
 
 const MAX_MEMFD_NAME_BYTES: usize = 249;
@@ -34,8 +32,8 @@ enum ResolvedFile {
 }
 
 pub struct FileResolver {
-    /// Paths are resolved in this process's mount namespace.
-    root: Arc<Process>,
+    /// Paths are resolved in this log's root directory.
+    log: Arc<WriteLog>,
     files: Vec<ResolvedFile>,
     pub temporary: TemporaryTarget,
     pub differences: HostDifferences,
@@ -44,7 +42,7 @@ pub struct FileResolver {
 impl FileResolver {
     pub fn new(launch: &Launch) -> Self {
         Self {
-            root: launch.root.clone(),
+            log: launch.write_log.clone(),
             files: Vec::new(),
             temporary: TemporaryTarget::new(launch.write_log.clone()),
             differences: HostDifferences::default(),
@@ -62,12 +60,15 @@ impl FileResolver {
                 ResolvedFile::Moved(self.temporary.use_file(directory_index, Path::new(&path))?)
             }
             FileReference::Disposable { path, mode } => {
-                let own_root = RootDirectory::open(&self.root)?;
-                let own_path = own_root.translate_path(Path::new(&path));
                 // If the file is still missing, opening it names the cause.
-                let _ = own_path.parent().map(fs::create_dir_all);
-                let _ = File::options().write(true).create_new(true).mode(mode).open(own_path);
+                let _ = self.log.get_root().create_file(Path::new(&path), mode, None, &[]);
                 ResolvedFile::Path(path.into())
+            }
+            FileReference::OwnedDisposable { path, access } => {
+                match access.prepare_file(self.log.get_root(), Path::new(&path)) {
+                    Ok(()) => ResolvedFile::Path(path.into()),
+                    Err(error) => ResolvedFile::Unavailable(error.downcast()?),
+                }
             }
             FileReference::Unnamed { name } => {
                 ResolvedFile::Unnamed(self.create_unnamed_file(&name)?, None)
@@ -131,12 +132,12 @@ impl FileResolver {
     fn open_path(&self, path: &Path, flags: OFlags) -> Result<File, Cause> {
         let describe =
             |error| Cause::IncompatibleTarget(format!("cannot open {}: {error}", path.display()));
-        self.root.open_path(path, flags).map_err(describe)
+        self.log.get_root().open_trusted_path(path, flags).map_err(describe)
     }
 
     /// A program can write through the descriptor with which it has created a read-only file.
     fn open_despite_mode(&self, path: &Path, flags: OFlags) -> Result<OwnedFd> {
-        let file = self.root.open_path(path, OFlags::PATH)?;
+        let file = self.log.get_root().open_trusted_path(path, OFlags::PATH)?;
         let (link, mode) = (format!("/proc/self/fd/{}", file.as_raw_fd()), file.metadata()?.mode());
         rustix::fs::chmod(&link, Mode::from_raw_mode(mode) | Mode::RUSR | Mode::WUSR)?;
         let result = reopen_descriptor(&file, flags);
@@ -175,14 +176,16 @@ impl FileResolver {
         let Some(directory) = path.parent().filter(|_| is_linkable) else {
             return create_memfd(name);
         };
-        let root = RootDirectory::open(&self.root)?;
+        let root = self.log.get_root();
         // A temporary directory that the program has created is still being staged.
         let directory = directory.ancestors().find(|it| root.find_metadata(it).is_some());
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-        let own_path = root.translate_path(directory.unwrap_or(path));
-        let file = rustix::fs::open(own_path, flags, Mode::RUSR | Mode::WUSR).map_err(|error| {
-            Cause::IncompatibleTarget(format!("cannot create {}: {error}", path.display()))
-        })?;
+        let parent = root.open_trusted_path(directory.unwrap_or(path), OFlags::PATH);
+        let file = parent
+            .and_then(|it| Ok(rustix::fs::openat(it, ".", flags, Mode::RUSR | Mode::WUSR)?))
+            .map_err(|error| {
+                Cause::IncompatibleTarget(format!("cannot create {}: {error}", path.display()))
+            })?;
         Ok(file.into())
     }
 }

@@ -3,9 +3,11 @@
 //! The target stages them in a private subdirectory of each temporary directory, and gives them
 //! their names in the pause. See `journal/image-host-files.md`.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use std::io::{self, ErrorKind};
 
@@ -16,12 +18,14 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
-use splice_mirror::{EntryPath, MirrorRecord, MirrorSource, MirrorTarget, WriterState};
+use splice_mirror::{
+    EntryPath, MirrorRecord, MirrorSource, MirrorTarget, WriterState, run_with_access,
+};
 
 use super::directory::{convert_mirror_error, describe_changed_file};
 use super::paths::is_runtime_cache;
 use super::scratch::{ScratchDirectory, remove_leftovers};
-use super::{RootDirectory, WriteLog};
+use super::{DirectoryTarget, Ownership, RootDirectory, WriteLog};
 use crate::Cause;
 use crate::engine::identities::{FileIdentity, TableBuilder, get_identity};
 
@@ -37,6 +41,11 @@ pub enum TemporaryRecord {
     },
     Change {
         index: usize,
+        record: MirrorRecord,
+    },
+    /// A change of the private directory at `path`.
+    Private {
+        path: OsString,
         record: MirrorRecord,
     },
 }
@@ -166,6 +175,8 @@ impl SourceDirectory {
 pub struct TemporaryTarget {
     /// `None` for a directory that the source has too.
     directories: Vec<Option<StagingDirectory>>,
+    /// No restart finds their files, so they are not synced.
+    private_directories: BTreeMap<OsString, DirectoryTarget>,
     /// A directory precedes its entries.
     published_paths: Vec<PathBuf>,
     /// The files that the program has open or mapped, or had during this move.
@@ -190,6 +201,7 @@ impl TemporaryTarget {
     pub fn new(log: Arc<WriteLog>) -> Self {
         Self {
             directories: Vec::new(),
+            private_directories: BTreeMap::new(),
             published_paths: Vec::new(),
             used_paths: HashSet::new(),
             log,
@@ -207,6 +219,9 @@ impl TemporaryTarget {
                 if let Some(mirror) = directory.as_mut().and_then(|it| it.mirror.as_mut()) {
                     mirror.apply(record)?;
                 }
+            }
+            TemporaryRecord::Private { path, record } => {
+                self.open_private_directory(path)?.apply_record(record)?;
             }
         }
         Ok(())
@@ -234,6 +249,8 @@ impl TemporaryTarget {
         paths: Vec<(OsString, FileIdentity)>,
         identities: &mut TableBuilder,
     ) -> Result<Vec<PathBuf>> {
+        self.private_directories.values().for_each(|it| it.add_identities(identities));
+        let created_paths: HashSet<&Path> = paths.iter().map(|it| Path::new(&it.0)).collect();
         let (root, mut foreign_paths) = (self.log.get_root(), HashSet::new());
         for directory in self.directories.iter_mut().flatten() {
             directory.mirror.take().into_iter().for_each(MirrorTarget::commit);
@@ -246,22 +263,33 @@ impl TemporaryTarget {
             while let Some(staged_path) = pending.pop() {
                 let path = directory.path.join(staged_path.strip_prefix(&directory.staging_path)?);
                 let [from, to] = [&staged_path, &path].map(|it| root.translate_path(it));
-                let is_directory = |path| root.find_metadata(path).is_some_and(|it| it.is_dir());
+                let find_directory = |path| {
+                    root.find_metadata(path).filter(|it| it.is_dir()).as_ref().map(Ownership::new)
+                };
                 if directory.abandoned_paths.contains(&path) {
                     let mut aside = to.clone().into_os_string();
                     aside.push(directory.scratch.path.file_name().unwrap_or_default());
                     let _ = renameat_with(CWD, &to, CWD, aside, RenameFlags::NOREPLACE);
                 }
-                let cause = match renameat_with(CWD, &from, CWD, &to, RenameFlags::NOREPLACE) {
-                    Ok(()) => {
-                        self.published_paths.extend(list_tree(root, path));
-                        continue;
-                    }
-                    Err(rustix::io::Errno::EXIST) => format!("has another {}", path.display()),
-                    Err(error) => format!("cannot create {}: {error}", path.display()),
-                };
-                if is_directory(&staged_path)
-                    && is_directory(&path)
+                // The rename of a directory writes its entry `..`.
+                let rename = || Ok(renameat_with(CWD, &from, CWD, &to, RenameFlags::NOREPLACE)?);
+                let cause =
+                    match rename().or_else(|_| rename_read_only_directory(&from, &to, rename)) {
+                        Ok(()) => {
+                            self.published_paths.extend(list_tree(root, path));
+                            continue;
+                        }
+                        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                            format!("has another {}", path.display())
+                        }
+                        Err(error) => format!("cannot create {}: {error}", path.display()),
+                    };
+                // The program's files must keep the protection of a directory that it has created.
+                if let Some((own, other)) = find_directory(&staged_path).zip(find_directory(&path))
+                    && (own == other
+                        || is_runtime_cache(&path)
+                        || !created_paths.contains(&*path)
+                            && (own.user_id == other.user_id || other.user_id == 0))
                     && !self.used_paths.contains(&path)
                 {
                     pending.extend(list_entries(root, &staged_path)?);
@@ -286,6 +314,22 @@ impl TemporaryTarget {
     /// Keeps the published files.
     pub fn commit(mut self) {
         self.published_paths.clear();
+        std::mem::take(&mut self.private_directories)
+            .into_values()
+            .for_each(DirectoryTarget::commit);
+    }
+
+    fn open_private_directory(&mut self, path: OsString) -> Result<&mut DirectoryTarget> {
+        let entry = match self.private_directories.entry(path) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let mut directories = self.log.get_options().paths.private.iter();
+        let directory = directories.find(|it| it.path == *entry.key()).ok_or_else(|| {
+            let path = entry.key().display();
+            Cause::IncompatibleTarget(format!("has no private {path}: upgrade its agent"))
+        })?;
+        Ok(entry.insert(DirectoryTarget::open_private(self.log.get_root(), directory)?))
     }
 
     fn create_staging_directory(
@@ -322,6 +366,20 @@ impl Drop for TemporaryTarget {
     }
 }
 
+fn rename_read_only_directory(
+    from: &Path,
+    to: &Path,
+    rename: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    let metadata = from.symlink_metadata()?;
+    if !metadata.is_dir() {
+        return rename();
+    }
+    fs::set_permissions(from, Permissions::from_mode(metadata.permissions().mode() | 0o200))?;
+    let result = rename();
+    fs::set_permissions(if result.is_ok() { to } else { from }, metadata.permissions()).and(result)
+}
+
 fn list_entries(root: &RootDirectory, directory: &Path) -> io::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(root.translate_path(directory))?;
     entries.map(|entry| Ok(directory.join(entry?.file_name()))).collect()
@@ -344,7 +402,11 @@ fn remove_entries<'a>(root: &RootDirectory, paths: impl DoubleEndedIterator<Item
     for path in paths.rev() {
         let relative_path = path.strip_prefix("/").unwrap_or(path);
         if let Ok(entry) = EntryPath::resolve(&root.translate_path(Path::new("/")), relative_path) {
-            let _ = fs::remove_file(&*entry).or_else(|_| fs::remove_dir(&*entry));
+            let remove = || match entry.symlink_metadata()?.is_dir() {
+                true => fs::remove_dir(&*entry),
+                false => fs::remove_file(&*entry),
+            };
+            let _ = run_with_access(entry.parent().unwrap_or(&entry), remove);
         }
     }
 }

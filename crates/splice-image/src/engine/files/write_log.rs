@@ -20,6 +20,7 @@ use crate::{Cause, ProgramOptions};
 const MAX_ENTRY_COUNT: usize = 50_000;
 /// The entries without an effect are removed when the log has grown by a quarter and this many.
 const MIN_PRUNE_INTERVAL: usize = 128;
+pub const LONG_PATH_GAP: &str = "has written a path that is longer than PATH_MAX";
 const MAX_LISTED_PATH_COUNT: usize = 8;
 
 /// What a system call does to a path if it succeeds.
@@ -63,6 +64,8 @@ struct Entry {
     was_opened: bool,
     /// The file that the latest call tried to remove. Any other file at the path is not the program's.
     removed: Option<Identity>,
+    /// The threads and numbers of the calls that may still create a file after a removal.
+    creating_calls: Vec<(u32, u64)>,
     call_number: u64,
 }
 
@@ -122,33 +125,50 @@ impl WriteLog {
         state.call_count += 1;
         state.latest_calls.insert(host_tid, state.call_count);
         let size = state.entries.len().max(state.latest_calls.len());
-        if size >= state.pruned_entry_count * 5 / 4 + MIN_PRUNE_INTERVAL {
+        // Near the limit, only entries that still have an effect may reach it.
+        let count = state.pruned_entry_count;
+        let growth = (count / 4).min(MAX_ENTRY_COUNT.saturating_sub(count) / 2);
+        if size >= count + growth + MIN_PRUNE_INTERVAL {
             state.latest_calls.retain(|tid, _| Path::new(&format!("/proc/{tid}")).exists());
             let pending: BTreeSet<u64> = state.latest_calls.values().copied().collect();
             state.entries.retain(|path, entry| {
                 pending.contains(&entry.call_number)
                     || entry.is_changed(self.find_version(path).as_ref())
+                    || self.root.is_out_of_reach(path)
             });
             state.pruned_entry_count = state.entries.len().max(state.latest_calls.len());
         }
     }
 
     /// Records an operation of the latest call, before it runs. `path` is resolved.
-    pub fn record_operation(&self, operation: Operation, path: &Path) {
+    pub fn record_operation(&self, host_tid: u32, operation: Operation, path: &Path) {
         // The files of `/proc` are attributes of processes, which have their own rules.
         if !matches!(self.options.classify_path(path), PathClass::Temporary | PathClass::Host)
             || path.starts_with("/proc")
         {
             return;
         }
+        if self.root.translate_path(path).as_os_str().len() >= libc::PATH_MAX as usize
+            && path.iter().all(|name| name.len() <= libc::NAME_MAX as usize)
+        {
+            return self.record_gap(LONG_PATH_GAP.into());
+        }
         let metadata = self.root.find_metadata(path);
         let may_have_effect = match (operation, &metadata) {
-            (Operation::Create, Some(_)) => false,
-            (Operation::Open { .. }, Some(it)) => it.is_file() && self.root.is_writable(path),
+            // Another thread may remove the program's file before this call runs.
+            (Operation::Create, Some(it)) => self
+                .state
+                .lock()
+                .entries
+                .get(path)
+                .is_some_and(|entry| entry.is_created(Some(&Version::new(it)))),
+            (Operation::Open { .. }, Some(it)) => {
+                it.is_file() && self.root.is_writable(host_tid, path)
+            }
             // A socket has no content, and a descriptor that is bound to it has its own rules.
             (_, Some(metadata)) => !metadata.file_type().is_socket(),
             (Operation::Create | Operation::Open { may_create: true }, None) => {
-                path.parent().is_some_and(|parent| self.root.is_writable(parent))
+                path.parent().is_some_and(|parent| self.root.is_writable(host_tid, parent))
             }
             (_, None) => operation == Operation::Replace,
         };
@@ -169,20 +189,36 @@ impl WriteLog {
             entry.original = current.clone();
         }
         entry.was_opened |= matches!(operation, Operation::Open { .. }) && entry.original.is_some();
-        entry.removed = current.map(|it| it.identity).filter(|_| operation == Operation::Remove);
+        entry.creating_calls.retain(|(tid, number)| state.latest_calls.get(tid) == Some(number));
+        if matches!(
+            operation,
+            Operation::Create | Operation::Open { may_create: true } | Operation::Replace
+        ) {
+            entry.creating_calls.push((host_tid, state.call_count));
+        }
+        let is_last_removal = operation == Operation::Remove && entry.creating_calls.is_empty();
+        entry.removed = current.map(|it| it.identity).filter(|_| is_last_removal);
         entry.call_number = state.call_count;
     }
 
     /// Records the rename of `source` with the entries below it, which change their paths too.
-    pub fn record_rename(&self, source: &Path, destination: &Path) {
-        if self.options.classify_path(destination) != PathClass::Temporary {
-            return self.record_operation(Operation::Replace, destination);
-        }
+    pub fn record_rename(
+        &self,
+        host_tid: u32,
+        source: &Path,
+        destination: &Path,
+        is_exchange: bool,
+    ) {
+        let is_temporary = |path| self.options.classify_path(path) == PathClass::Temporary;
+        let has_entries = is_temporary(source) || is_temporary(destination);
         let mut pending = vec![(source.to_owned(), destination.to_owned())];
         while let Some((source, destination)) = pending.pop() {
             let Some(metadata) = self.root.find_metadata(&source) else { continue };
-            self.record_operation(Operation::Replace, &destination);
-            if metadata.is_dir() {
+            self.record_operation(host_tid, Operation::Replace, &destination);
+            if !is_exchange {
+                self.record_operation(host_tid, Operation::Remove, &source);
+            }
+            if metadata.is_dir() && has_entries {
                 let entries = fs::read_dir(self.root.translate_path(&source));
                 let names = entries.into_iter().flatten().flatten().map(|it| it.file_name());
                 pending.extend(names.map(|name| (source.join(&name), destination.join(name))));
@@ -233,6 +269,10 @@ impl WriteLog {
         let mut listed_path: Option<PathBuf> = None;
         for (path, entry) in entries {
             let is_temporary = self.options.classify_path(&path) == PathClass::Temporary;
+            if causes.len() < MAX_LISTED_PATH_COUNT && self.root.is_out_of_reach(&path) {
+                causes.push(format!("has written {}, which cannot be read", path.display()));
+                continue;
+            }
             if is_temporary && (entry.original.is_none() || is_runtime_cache(&path))
                 || listed_path.as_ref().is_some_and(|ancestor| path.starts_with(ancestor))
                 || causes.len() >= MAX_LISTED_PATH_COUNT

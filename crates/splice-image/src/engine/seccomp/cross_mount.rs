@@ -7,15 +7,12 @@ use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, Gid, Mode, OFlags, RenameFlags, Uid};
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
-use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
 use syscalls::Sysno::{self, link, linkat, rename, renameat, renameat2};
 
 use super::writes::{CWD, CallDecoder};
-use crate::engine::files::WriteLog;
-use crate::engine::parallel::run_on_new_thread;
-use crate::engine::process::Fields;
+use crate::engine::files::{FileCredentials, WriteLog};
 
 pub fn is_linking_call(call: Sysno) -> bool {
     matches!(call, rename | renameat | renameat2 | link | linkat)
@@ -34,6 +31,8 @@ pub fn repeat_on_host(
         renameat2 | linkat => ([first, second, third, fourth], fifth as u32),
         _ => return None,
     };
+    // The decoder does not confine `..` and links to another root directory.
+    std::fs::read_link(format!("/proc/{host_tid}/root")).ok().filter(|it| it == Path::new("/"))?;
     let should_follow = call == linkat && flags as i32 & libc::AT_SYMLINK_FOLLOW != 0;
     let decoder = CallDecoder { log, host_tid };
     let is_link = matches!(call, link | linkat);
@@ -68,11 +67,7 @@ pub fn repeat_on_host(
 
 /// Opens the program's directory `parent` in the host's mounts.
 fn open_on_host(log: &WriteLog, parent: &Path) -> Option<File> {
-    let options = log.get_options();
-    let host_path = match options.working_directory.as_ref().map(|it| parent.strip_prefix(it)) {
-        Some(Ok(relative_path)) => options.host_working_directory.as_ref()?.join(relative_path),
-        _ => parent.into(),
-    };
+    let host_path = log.get_options().get_host_path(parent);
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
     let directory = File::from(rustix::fs::open(host_path, flags, Mode::empty()).ok()?);
     let (actual, expected) = (directory.metadata().ok()?, log.get_root().find_metadata(parent)?);
@@ -80,23 +75,10 @@ fn open_on_host(log: &WriteLog, parent: &Path) -> Option<File> {
     is_same.then_some(directory)
 }
 
-/// Runs `function` with the user and the groups with which the thread `host_tid` accesses files.
+/// Runs `function` with the rights with which the thread `host_tid` accesses files.
 fn run_as_thread<T: Send>(host_tid: u32, function: impl FnOnce() -> T + Send) -> Option<T> {
-    if !rustix::process::geteuid().is_root() {
-        return Some(function());
+    match FileCredentials::read(format!("/proc/{host_tid}/status")).ok()? {
+        Some(credentials) => credentials.run_function(function),
+        None => Some(function()),
     }
-    let status = Fields::read(format!("/proc/{host_tid}/status")).ok()?;
-    let [user_id, group_id] = ["Uid", "Gid"].map(|key| status.get_innermost_id(key).ok());
-    let (user, group) = (Uid::from_raw(user_id? as u32), Gid::from_raw(group_id? as u32));
-    let groups = status.find("Groups")?.split_ascii_whitespace();
-    let groups: Vec<Gid> = groups.filter_map(|id| id.parse().ok()).map(Gid::from_raw).collect();
-    let run_function = || {
-        if !user.is_root() {
-            set_thread_groups(&groups).ok()?;
-            set_thread_res_gid(group, group, group).ok()?;
-            set_thread_res_uid(user, user, user).ok()?;
-        }
-        Some(function())
-    };
-    run_on_new_thread(run_function)?
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use syscalls::Sysno::{self, *};
 
-use crate::engine::files::{Operation, WriteLog, is_outside_mount};
+use crate::engine::files::{LONG_PATH_GAP, Operation, WriteLog, is_outside_mount};
 use crate::engine::memory::ranges::PAGE_SIZE;
 use crate::engine::process::ThreadMemory;
 
@@ -32,12 +32,16 @@ pub fn is_writing_call(call: Sysno) -> bool {
 
 pub fn record_writing_call(log: &WriteLog, host_tid: u32, call: Sysno, arguments: [u64; 6]) {
     log.start_call(host_tid);
-    // After any other error the call fails too, or the thread is gone.
-    if let Err(error) = (CallDecoder { log, host_tid }).record_call(call, arguments)
-        && error.kind() == io::ErrorKind::PermissionDenied
-    {
-        log.record_gap(format!("called {call} while it was not dumpable, so its path is unknown"));
-    }
+    let Err(error) = (CallDecoder { log, host_tid }).record_call(call, arguments) else { return };
+    log.record_gap(match error.raw_os_error() {
+        Some(libc::EACCES | libc::EPERM) => {
+            format!("called {call} while it was not dumpable, so its path is unknown")
+        }
+        Some(libc::ENAMETOOLONG) => LONG_PATH_GAP.into(),
+        // The call fails too, or the thread is gone.
+        None | Some(libc::ENOENT | libc::EFAULT | libc::ESRCH | libc::EINVAL) => return,
+        Some(_) => format!("called {call} with a path that the sidecar could not read: {error}"),
+    });
 }
 
 pub struct CallDecoder<'a> {
@@ -112,7 +116,7 @@ impl CallDecoder<'_> {
                 if i32::from(u16::from_ne_bytes(*family)) == libc::AF_UNIX =>
             {
                 let path = self.resolve_text(CWD, &convert_path(name), false)?;
-                self.log.record_operation(Operation::Create, &path);
+                self.log.record_operation(self.host_tid, Operation::Create, &path);
                 Ok(())
             }
             // The scan refuses the socket of a process whose memory is out of reach.
@@ -134,10 +138,9 @@ impl CallDecoder<'_> {
     fn record_rename(&self, arguments: [u64; 4], is_exchange: bool) -> io::Result<()> {
         let source = self.resolve_path(arguments[0], arguments[1], false)?;
         let destination = self.resolve_path(arguments[2], arguments[3], false)?;
-        self.log.record_rename(&source, &destination);
-        match is_exchange {
-            true => self.log.record_rename(&destination, &source),
-            false => self.log.record_operation(Operation::Remove, &source),
+        self.log.record_rename(self.host_tid, &source, &destination, is_exchange);
+        if is_exchange {
+            self.log.record_rename(self.host_tid, &destination, &source, true);
         }
         Ok(())
     }
@@ -150,7 +153,7 @@ impl CallDecoder<'_> {
         should_follow: bool,
     ) -> io::Result<()> {
         let path = self.resolve_path(directory_fd, address, should_follow)?;
-        self.log.record_operation(operation, &path);
+        self.log.record_operation(self.host_tid, operation, &path);
         Ok(())
     }
 

@@ -15,7 +15,9 @@ use anyhow::{Result, bail, ensure};
 use netlink_packet_core::Emitable;
 use netlink_packet_sock_diag::unix::{UnixResponse, nlas::Nla};
 use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use splice_mirror::{EntryPath, is_link_into};
 use zerocopy::IntoBytes;
 
 use crate::Cause;
@@ -88,9 +90,9 @@ pub struct SocketFiles(Vec<StagedFile>);
 
 struct StagedFile {
     file: SocketFile,
-    /// Both paths are the engine's.
+    /// As the engine names it.
     staged_path: PathBuf,
-    final_path: PathBuf,
+    log: Arc<WriteLog>,
     is_published: bool,
     _directory: ScratchDirectory,
 }
@@ -107,6 +109,9 @@ impl SocketFiles {
         // A temporary directory that the program has created is still being staged.
         let is_directory = |it: &&Path| root.find_metadata(it).is_some_and(|it| it.is_dir());
         let parent = path.ancestors().skip(1).find(is_directory).unwrap_or(path);
+        root.open_trusted_path(parent, OFlags::PATH).map_err(|error| {
+            Cause::IncompatibleTarget(format!("cannot open {}: {error}", parent.display()))
+        })?;
         let directory = ScratchDirectory::create(log, parent)?;
         let mut relative_path = PathBuf::new();
         for component in Path::new(OsStr::from_bytes(name)).components() {
@@ -120,7 +125,7 @@ impl SocketFiles {
         self.0.push(StagedFile {
             file: file.clone(),
             staged_path: root.translate_path(&directory.path.join(relative_path)),
-            final_path: root.translate_path(path),
+            log: log.clone(),
             is_published: false,
             _directory: directory,
         });
@@ -143,7 +148,8 @@ impl SocketFiles {
     pub fn commit(&mut self) {
         for mut staged in self.0.drain(..) {
             if !std::mem::take(&mut staged.is_published)
-                && let Err(error) = fs::rename(&staged.staged_path, &staged.final_path)
+                && let Err(error) =
+                    staged.open_final_entry().and_then(|it| fs::rename(&staged.staged_path, &*it))
             {
                 tracing::warn!(%error, path = ?staged.file.path, "cannot replace a Unix socket");
             }
@@ -152,26 +158,44 @@ impl SocketFiles {
 }
 
 impl StagedFile {
+    fn open_final_entry(&self) -> std::io::Result<EntryPath> {
+        self.log.get_root().open_entry(Path::new(&self.file.path))
+    }
+
     fn publish(&mut self) -> Result<()> {
         let SocketFile { path, mode, owner: [user, group], .. } = &self.file;
         lchown(&self.staged_path, *user, *group)?;
         fs::set_permissions(&self.staged_path, Permissions::from_mode(*mode))?;
-        let _ = self.final_path.parent().map(fs::create_dir_all);
-        let result =
-            renameat_with(CWD, &self.staged_path, CWD, &self.final_path, RenameFlags::NOREPLACE);
+        let _ = self.log.get_root().create_ancestors(Path::new(path), &[]);
+        let result = self.open_final_entry().and_then(|entry| {
+            Ok(renameat_with(CWD, &self.staged_path, CWD, &*entry, RenameFlags::NOREPLACE)?)
+        });
+        let result = result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO));
         self.is_published = result.is_ok();
         bail!(Cause::IncompatibleTarget(match result {
             Ok(()) => return Ok(()),
-            Err(rustix::io::Errno::EXIST) if self.can_replace().unwrap_or(false) => return Ok(()),
-            Err(rustix::io::Errno::EXIST) => format!("has another {}", path.display()),
+            Err(Errno::EXIST) if self.can_replace().unwrap_or(false) => return Ok(()),
+            Err(Errno::EXIST) => format!("has another {}", path.display()),
             Err(error) => format!("cannot create {}: {error}", path.display()),
         }))
     }
 
-    /// Returns whether the existing file is the source's, or a socket that nothing is bound to.
+    /// Returns whether the existing file is the source's, a socket that nothing is bound to, or a
+    /// private directory's link to the host's entry.
     fn can_replace(&self) -> Result<bool> {
+        let entry = self.open_final_entry()?;
+        if self
+            .log
+            .get_options()
+            .paths
+            .private
+            .iter()
+            .any(|it| is_link_into(&entry, &it.alias_path))
+        {
+            return Ok(true);
+        }
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let file = fs::File::from(rustix::fs::open(&self.final_path, flags, Mode::empty())?);
+        let file = fs::File::from(rustix::fs::open(&*entry, flags, Mode::empty())?);
         let metadata = file.metadata()?;
         let version = (get_identity(&metadata), (metadata.ctime(), metadata.ctime_nsec()));
         // This reaches no program: a datagram socket sends nothing when it connects.
@@ -186,7 +210,7 @@ impl StagedFile {
 impl Drop for StagedFile {
     fn drop(&mut self) {
         if self.is_published {
-            let _ = fs::remove_file(&self.final_path);
+            let _ = self.open_final_entry().and_then(|entry| fs::remove_file(&*entry));
         }
     }
 }
