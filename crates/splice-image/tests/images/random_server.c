@@ -15,7 +15,8 @@
 #include <unistd.h>
 
 enum { PAGE = 4096, PAGE_COUNT = 160, FILE_COUNT = 12, FILE_PAGE_COUNT = 24, THREAD_COUNT = 3 };
-enum { READ_WRITE = PROT_READ | PROT_WRITE };
+// Pages that nothing touches follow each arena.
+enum { SPARE_COUNT = 4096, READ_WRITE = PROT_READ | PROT_WRITE };
 
 #define ARENA_DISTANCE (1L << 36)
 #define CHECK(condition) ((condition) ? (void)0 : fail_check(#condition, __LINE__))
@@ -40,7 +41,7 @@ struct page {
 static __thread struct {
     char *start;
     unsigned seed;
-    int mapping_count;
+    int mapping_count, spare_count;
     struct page pages[PAGE_COUNT];
     struct file files[FILE_COUNT];
 } model;
@@ -131,8 +132,9 @@ static void change_memory(void) {
     if (!length) return;
     if (operation == 3) return remap_pages(index, length);
     if (operation == 4) {
-        // The kernel joins a mapping without pages to its new neighbour.
-        void *address = mmap(NULL, PAGE, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        // The kernel joins a mapping without pages to its new neighbour, if both are tracked.
+        if (model.spare_count == SPARE_COUNT) return;
+        void *address = get_address(PAGE_COUNT + 1 + model.spare_count++);
         int flags = MREMAP_MAYMOVE | MREMAP_FIXED;
         CHECK(mremap(address, PAGE, PAGE, flags, get_address(index + length)) != MAP_FAILED);
         pages[length] = (struct page){++model.mapping_count, 0, READ_WRITE};
@@ -276,6 +278,8 @@ static void *run_thread(void *argument) {
     long thread_index = (long)argument;
     model.start = (char *)((thread_index + 1) * ARENA_DISTANCE);
     model.seed = first_seed * THREAD_COUNT + thread_index;
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+    CHECK(mmap(get_address(PAGE_COUNT + 1), SPARE_COUNT * PAGE, READ_WRITE, flags, -1, 0) != MAP_FAILED);
     for (int child_pid = 0, status;; check_counts[thread_index]++) {
         run_steps(40, 1);
         check_pages();

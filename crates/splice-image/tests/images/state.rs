@@ -236,8 +236,9 @@ pub fn joined_mapping_keeps_its_later_writes() {
     let mut python = Python::start();
     python.evaluate("setattr(libc.mmap, 'restype', ctypes.c_long)");
     python.evaluate("(start := libc.mmap(ctypes.c_long(1 << 36), 1 << 16, 3, 0x32, -1, 0))");
-    let join_mappings = "libc.mremap(ctypes.c_long(libc.mmap(0, 4096, 3, 0x22, -1, 0)), 4096, \
-        4096, 3, ctypes.c_long(start + (1 << 16)))";
+    python.evaluate("(untouched := libc.mmap(ctypes.c_long(2 << 36), 4096, 3, 0x32, -1, 0))");
+    let join_mappings =
+        "libc.mremap(ctypes.c_long(untouched), 4096, 4096, 3, ctypes.c_long(start + (1 << 16)))";
     let (control, mut step) = (python.control, 0);
     let mut write_pages = |host: &mut _| {
         step += 1;
