@@ -52,6 +52,23 @@ while not output_file.exists():
 output_file.write_bytes(listener.accept()[0].makefile("rb").read())
 signal.pause()
 """
+# Starts like `DELAYED_SERVER`, and answers each 4 KiB with as many bytes as its second argument.
+ANSWERING_SERVER = """
+import contextlib, os, pathlib, signal, socket, sys, time
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+output_file, upload = pathlib.Path(sys.argv[1]), bytearray()
+while not output_file.exists():
+    time.sleep(0.02)
+client = listener.accept()[0]
+with contextlib.suppress(OSError):
+    while record := client.recv(4096):
+        upload += record
+        time.sleep(0.002)
+        with contextlib.suppress(OSError):
+            client.sendall(bytes(int(sys.argv[2])))
+output_file.write_bytes(upload)
+signal.pause()
+"""
 # Closes with unread input, which makes the kernel send a reset after the response.
 REFUSING_SERVER = """
 import os, socket, time
@@ -200,6 +217,41 @@ def test_quic_upload_outlives_the_close_of_its_connection(cluster: Cluster, tmp_
     cluster.run_command("readdress", "delayed")
     output_file.touch()
     wait_until(lambda: output_file.read_bytes() == payload, "the whole upload")
+
+
+@pytest.mark.parametrize("reply_bytes", [4, 200_000])
+def test_discarded_replies_do_not_truncate_an_upload(
+    cluster: Cluster, tmp_path: Path, reply_bytes: int
+) -> None:
+    output_file, payload, name = (
+        tmp_path / "upload",
+        generate_payload(300_000),
+        f"reply-{reply_bytes}",
+    )
+    command = [sys.executable, "-c", ANSWERING_SERVER, str(output_file), str(reply_bytes)]
+    client = QuicClient(cluster, create_forwarded_service(cluster, name, "quic", command))
+    stream_id = client.open_stream()
+    client.quic.send_stream_data(stream_id, payload, end_stream=True)
+    sender = client.quic._streams[stream_id].sender
+    client.run_until(lambda: sender.is_finished)
+    client.close()
+    # The close reaches the sidecar meanwhile.
+    cluster.run_command("readdress", name)
+    output_file.touch()
+    wait_until(lambda: output_file.read_bytes() == payload, "the whole upload")
+
+
+def test_idle_quic_connection_ends_cleanly_at_the_exit_of_its_server(cluster: Cluster) -> None:
+    """The sidecar would otherwise wait for it until its timeout, and then fail it."""
+    server = SCRIPTED_SERVER.replace("signal.pause()", "")
+    command = [sys.executable, "-c", server]
+    client = QuicClient(cluster, create_forwarded_service(cluster, "exiting", "quic", command))
+    stream_id = client.open_stream()
+    client.quic.send_stream_data(stream_id, b"Q", end_stream=True)
+    client.run_until(lambda: client.close_event is not None)
+    assert client.close_event
+    assert client.close_event.error_code == 0, client.close_event
+    assert client.streams[stream_id].is_finished
 
 
 def test_no_byte_reaches_the_next_owner_of_the_port(cluster: Cluster) -> None:

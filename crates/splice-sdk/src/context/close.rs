@@ -79,6 +79,14 @@ impl Context {
         }
     }
 
+    /// Calls [`finish_connection`](Self::finish_connection) for each QUIC connection and UDP flow.
+    #[doc(hidden)]
+    pub fn finish_all_connections(&mut self) {
+        for connection in Vec::from_iter(self.table.connections.keys().copied()) {
+            self.finish_connection(connection);
+        }
+    }
+
     /// Closes `connection` at once with the QUIC error `code`. Undelivered output is lost.
     pub fn close_connection(&mut self, connection: ConnectionId, code: u64) {
         self.ensure_active();

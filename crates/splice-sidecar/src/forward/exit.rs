@@ -12,6 +12,8 @@ use crate::image::WAKE_KEY;
 /// After a server's exit with status 0, its clients get this long to take the remaining output.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The server's last datagrams are relayed within this time, after which idle connections end.
+const LAST_DATAGRAM_DELAY: Duration = Duration::from_millis(100);
 
 enum ProcessState {
     Running,
@@ -40,6 +42,9 @@ impl Forwarder {
         let can_flush = child.has_succeeded() && context.is_active() && context.now() < deadline;
         if can_flush {
             self.relays.close_ended_relays(context);
+            if context.now() + FLUSH_TIMEOUT >= deadline + LAST_DATAGRAM_DELAY {
+                context.finish_all_connections();
+            }
         }
         if can_flush && !context.are_tunnels_idle() {
             context.set_timer(WAKE_KEY.into(), FLUSH_POLL_INTERVAL);

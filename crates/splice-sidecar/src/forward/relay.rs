@@ -53,6 +53,9 @@ pub(super) struct Relay {
     is_output_abandoned: bool,
     /// Output without a recipient since the server last took input.
     discarded_bytes: usize,
+    /// The server's progress with its input, once it has exceeded [`MAX_DISCARDED_BYTES`].
+    #[serde(skip)]
+    discarding_progress: Option<PendingReset>,
     pending_reset: Option<PendingReset>,
     output_position: OutputPosition,
     /// A Close frame follows the current frame, and ends the output.
@@ -91,6 +94,7 @@ impl Relay {
             has_complete_upload: false,
             is_output_abandoned: false,
             discarded_bytes: 0,
+            discarding_progress: None,
             pending_reset: None,
             output_position: OutputPosition::Other,
             is_draining: false,
@@ -155,14 +159,22 @@ impl Relay {
             && (self.has_output_ended || self.is_output_abandoned)
     }
 
-    /// Returns whether a server that has half-closed has yet to receive input. A move can reach that
-    /// only through this socket, which has an event when the server acknowledges the FIN.
-    pub fn has_undelivered_input(&self) -> bool {
-        let is_sending = |socket: &Socket| {
-            get_send_queue_len(socket.as_fd()).is_ok_and(|length| length > 0)
-                && socket.peer_addr().is_ok()
-        };
-        self.has_output_ended && self.connection.socket().is_some_and(is_sending)
+    /// Returns the number of bytes that the server's kernel has yet to receive, with 1 for a FIN.
+    /// Closing the socket would put them out of a move's reach, and a reply would discard them.
+    /// The socket has an event when the server acknowledges the FIN.
+    pub fn count_undelivered_bytes(&self) -> usize {
+        let Some(socket) = self.connection.socket() else { return 0 };
+        match self.pending_input.len() + get_send_queue_len(socket.as_fd()).unwrap_or(0) {
+            byte_count @ 1.. if socket.peer_addr().is_ok() => byte_count,
+            _ => 0,
+        }
+    }
+
+    /// Sets the timer `timer_key` if the relay has left discarded output unread, to let others run.
+    pub fn schedule_discarding(&self, context: &mut Context, timer_key: u64) {
+        if self.discarded_bytes > MAX_DISCARDED_BYTES {
+            context.set_timer(timer_key, MIN_POLL_INTERVAL);
+        }
     }
 
     pub fn has_complete_upload(&self) -> bool {
@@ -309,14 +321,20 @@ impl Relay {
 
     /// Reads only while the stream has no backlog, so a slow client blocks the server's writes.
     fn read_output(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
-        while !self.has_output_ended && context.backlog_bytes(self.stream) == 0 {
+        if self.discarded_bytes > MAX_DISCARDED_BYTES {
+            self.extend_discarding(context.now())?;
+        }
+        while !self.has_output_ended
+            && self.discarded_bytes <= MAX_DISCARDED_BYTES
+            && context.backlog_bytes(self.stream) == 0
+        {
             match self.connection.read(buffer) {
                 Ok(0) if self.has_server_reset => return Err(ErrorKind::ConnectionReset.into()),
                 Ok(0) => {
                     self.is_end_unconfirmed = true;
                     break;
                 }
-                Ok(byte_count) => self.send_output(context, &buffer[..byte_count])?,
+                Ok(byte_count) => self.send_output(context, &buffer[..byte_count]),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             }
@@ -350,7 +368,7 @@ impl Relay {
     }
 
     /// Output that the stream discards builds no backlog, so it needs a limit of its own.
-    fn send_output(&mut self, context: &mut Context, data: &[u8]) -> io::Result<()> {
+    fn send_output(&mut self, context: &mut Context, data: &[u8]) {
         let previous_offsets = context.offsets(self.stream);
         if let sent_bytes @ 1.. = self.output_position.consume_bytes(data, self.is_draining) {
             context.send(self.stream, &data[..sent_bytes]);
@@ -361,11 +379,20 @@ impl Relay {
         {
             self.discarded_bytes += data.len();
         }
-        if self.discarded_bytes > MAX_DISCARDED_BYTES {
+    }
+
+    /// A server that answers each record may write much more before it has received all input.
+    fn extend_discarding(&mut self, now: Instant) -> io::Result<()> {
+        let undelivered_bytes = self.count_undelivered_bytes();
+        let progress = self.discarding_progress.take();
+        let progress = (progress.filter(|it| it.undelivered_bytes == undelivered_bytes))
+            .unwrap_or(PendingReset { undelivered_bytes, progress_time: now });
+        if undelivered_bytes == 0 || now - progress.progress_time >= RESET_TIMEOUT {
             return Err(io::Error::other(
                 "the server keeps writing to a stream that takes no output",
             ));
         }
+        (self.discarded_bytes, self.discarding_progress) = (0, Some(progress));
         Ok(())
     }
 

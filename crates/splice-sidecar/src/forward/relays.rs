@@ -83,11 +83,13 @@ impl RelayTable {
         if let Err(error) = &result {
             reset_stream(context, relay.stream(), error);
         }
-        let is_delivered = relay.is_complete() && !relay.has_undelivered_input();
+        let is_delivered = relay.is_complete() && relay.count_undelivered_bytes() == 0;
         if result.is_err() || is_delivered || relay.poll_reset(context, key as u64) {
             self.keys_by_stream.remove(&self.relays.remove(key).stream());
         } else if relay.is_end_unconfirmed() {
             self.ended_keys.push(key);
+        } else {
+            relay.schedule_discarding(context, key as u64);
         }
     }
 
