@@ -56,3 +56,5 @@ The measured program does nothing but open files, under 1,000 such signals a sec
 did not help: 463 of 3,883 signals against 469 of 3,757, in six runs each at a load average of 84.
 
 So `SECCOMP_RET_TRACE` has [replaced the notifications](image-call-tracing.md) after all.
+
+Servers have since got [private temporary directories](private-temporary-directories.md), so the rules above apply only inside a directory of the host.

@@ -23,3 +23,5 @@ A round lists the tree, and reads only the files whose change time or length dif
 the size of the active files. Tracking written ranges would need the kernel's help.
 
 **Test.** A property test runs generated writes, renames, links and removals between rounds, and compares both trees.
+
+A change time alone turned out to prove nothing. [The current rule](image-exact-files.md) replaces the first two points and the sync above.
