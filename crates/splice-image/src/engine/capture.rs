@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 
 use super::batch::Tracee;
+use super::clocks::FinalClocks;
 use super::descriptors::DescriptionId;
 use super::descriptors::detached::UnheldConnections;
 use super::descriptors::epoll::EpollReader;
@@ -14,7 +15,8 @@ use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close
 use super::descriptors::table::Table;
 use super::descriptors::table::snapshot::Snapshot;
 use super::files::{DirectorySource, FileCatalog};
-use super::host::{CPU_FEATURES, HostDifferences, HostIdentity};
+use super::host::{CPU_FEATURES, CpuLayout, HostDifferences, HostIdentity};
+use super::memory::raw_clock::read_skew_ns;
 use super::parallel::run_both;
 use super::process_state::capture_states;
 use super::program::ProgramState;
@@ -186,8 +188,11 @@ impl Capture<'_> {
             required_features: CPU_FEATURES.clone(),
             clocks: self.clocks.take_sample(),
         };
-        let view = postcard::to_vec(&self.program.get_host_view())?;
-        self.writer.send_with_payload(&header, view.len(), |it| it.copy_from_slice(&view))?;
+        let payload = postcard::to_vec(&(
+            self.program.get_host_view(),
+            CpuLayout::read(self.program.cpu_count),
+        ))?;
+        self.writer.send_with_payload(&header, payload.len(), |it| it.copy_from_slice(&payload))?;
         if let Some(table) = self.program.monitor.identities.get() {
             self.writer.send(&Record::Identities(table.clone()))?;
         }
@@ -352,7 +357,7 @@ impl Capture<'_> {
     /// Memory, descriptors and threads are read concurrently. After an error the program runs.
     fn freeze_program(&mut self, relayed: &RelayedSockets) -> Result<StoppedTree> {
         let start = Instant::now();
-        let tree = self.stop_and_send_tree(true)?;
+        let mut tree = self.stop_and_send_tree(true)?;
         let stop_time = start.elapsed();
         let (refusals, features) =
             (RefusalList::default(), self.program.monitor.observations.lock().features.clone());
@@ -368,10 +373,17 @@ impl Capture<'_> {
             sent_table: &self.table,
             relayed: Some(relayed),
         };
-        let capture_processes = |tracer: &mut Tracer| -> Result<_> {
+        let mut usages = Vec::new();
+        let mut capture_processes = |tracer: &mut Tracer| -> Result<_> {
             let flags = read_flags(tracer, tracked, writer, &tree)?;
             let mut states = Vec::new();
             for stopped in tree.list_live() {
+                let usage = program
+                    .monitor
+                    .earlier_usage
+                    .lock()
+                    .capture(tracer, tracked.get_tracee(stopped)?)?;
+                usages.push((stopped.process.pid, usage));
                 let result = capture_states(
                     tracer,
                     tracked.get_tracee(stopped)?,
@@ -433,7 +445,8 @@ impl Capture<'_> {
             self.events.send(SourceEvent::Detached(detached));
         }
         result.context("empty the connections that the program does not hold")?;
-        writer.send(&Record::Final(FinalState {
+        tree.hide_robust_lists()?;
+        let record = Record::Final(FinalState {
             processes,
             connections,
             locks,
@@ -441,7 +454,9 @@ impl Capture<'_> {
             system_v,
             temporary_paths: files.temporary.lock().list_paths()?,
             clocks: clocks.take_sample(),
-        }))?;
+        });
+        let payload = postcard::to_vec(&FinalClocks { usages, skew_ns: read_skew_ns() })?;
+        writer.send_with_payload(&record, payload.len(), |it| it.copy_from_slice(&payload))?;
         let (total_time, byte_count) = (start.elapsed(), writer.take_byte_count());
         tracing::debug!(
             ?stop_time,

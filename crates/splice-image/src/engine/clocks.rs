@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
+use super::cpu_times::ProcessUsage;
 use super::process::{Fields, Process};
 use super::sys::{join_time, read_clock_ns};
 use crate::ClockOffsets;
@@ -22,6 +23,15 @@ pub struct ClockSample {
     monotonic_ns: i64,
     boottime_ns: i64,
     realtime_ns: i64,
+}
+
+/// The payload of an image's last record. Release 0.5.0 sends none, and ignores it.
+#[derive(Serialize, Deserialize)]
+pub struct FinalClocks {
+    pub usages: Vec<(i32, ProcessUsage)>,
+    /// That of the source's raw clock.
+    #[serde(with = "postcard::fixint::le")]
+    pub skew_ns: i64,
 }
 
 impl ClockOffsets {
@@ -55,10 +65,11 @@ impl ClockOffsets {
     }
 
     /// Waits until the clocks have passed `sample`, so that the program never sees them go back.
-    pub(super) fn wait_until_after(&self, sample: ClockSample) -> Result<()> {
+    /// The raw clock would otherwise be `raw_lag_ns` further behind.
+    pub(super) fn wait_until_after(&self, sample: ClockSample, raw_lag_ns: i64) -> Result<()> {
         let own = self.take_sample();
-        let lag_ns =
-            (sample.monotonic_ns - own.monotonic_ns).max(sample.boottime_ns - own.boottime_ns);
+        let lag_ns = (sample.monotonic_ns + raw_lag_ns.max(0) - own.monotonic_ns)
+            .max(sample.boottime_ns - own.boottime_ns);
         ensure!(
             lag_ns < MAX_LAG_NS,
             "the target's monotonic clock is {lag_ns} ns behind the source's"

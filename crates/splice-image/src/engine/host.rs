@@ -40,6 +40,44 @@ pub struct HostIdentity {
     is_root_user: bool,
 }
 
+/// Ends the payload of an image's header. Release 0.5.0 sends none, and ignores it.
+#[derive(Serialize, Deserialize)]
+pub struct CpuLayout {
+    /// Of each XSAVE state from 2 on, or 0. Signal frames on the program's stacks have them too.
+    xsave_offsets: Vec<u16>,
+    /// The program may have sized arrays for this many CPUs: the fewest of any of its hosts.
+    pub cpu_count: u32,
+}
+
+impl CpuLayout {
+    pub fn read(cpu_count: u32) -> Self {
+        // `cpuid` is slow in a virtual machine.
+        static OFFSETS: LazyLock<Vec<u16>> =
+            LazyLock::new(|| (2..32).map(splice_io::get_xsave_offset).collect());
+        Self { xsave_offsets: OFFSETS.clone(), cpu_count }
+    }
+
+    /// Returns the number of CPUs that the program may use on this host, unless the host refuses.
+    pub fn check_host(self) -> Result<u32> {
+        let own = Self::read(count_possible_cpus());
+        let mut offsets = self.xsave_offsets.into_iter().zip(own.xsave_offsets);
+        anyhow::ensure!(
+            offsets.all(|(source, own)| source == own || source == 0 || own == 0),
+            Cause::IncompatibleTarget(
+                "saves the CPU's registers in another layout than the source".into()
+            )
+        );
+        Ok(self.cpu_count.min(own.cpu_count))
+    }
+}
+
+/// Returns `sysconf(_SC_NPROCESSORS_CONF)`, which exceeds the number of each CPU.
+pub fn count_possible_cpus() -> u32 {
+    let text = std::fs::read_to_string("/sys/devices/system/cpu/possible").unwrap_or_default();
+    let last_number = text.trim().rsplit(['-', ',']).next().and_then(|it| it.parse::<u32>().ok());
+    last_number.map_or(u32::MAX, |number| number + 1)
+}
+
 /// The target's reply to the first round, which lists the mapped files.
 #[derive(Default, Serialize, Deserialize)]
 pub struct HostDifferences {

@@ -3,6 +3,7 @@
 mod batch;
 mod capture;
 mod clocks;
+mod cpu_times;
 mod crashes;
 mod descriptors;
 mod files;

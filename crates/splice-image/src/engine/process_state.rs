@@ -15,7 +15,7 @@ use super::stop::StoppedProcess;
 use super::sys::ptrace::{SignalInfo, peek_signals};
 use super::threads::interrupted::InterruptedCalls;
 use super::threads::state::ThreadState;
-use super::timers::Timers;
+use super::timers::{PendingExpiries, Timers};
 use super::tracer::Tracer;
 use crate::{Cause, ClockOffsets};
 
@@ -45,6 +45,12 @@ impl InheritedSettings {
         let [first, second] = SETTING_FILES.map(|(name, _)| process.read_fields(name));
         Ok(Self([first?.0, second?.0]))
     }
+}
+
+/// Makes a skeleton and its children the first victims if the target runs out of memory.
+pub fn raise_oom_score(process: &Process) -> Result<()> {
+    // With `CAP_SYS_RESOURCE`, the final value becomes the lowest that the program may set.
+    std::fs::write(process.get_path(SETTING_FILES[0].0), "1000").context("raise oom_score_adj")
 }
 
 /// Registrations cannot be undone, and wait for an RCU grace period. So the target makes them
@@ -134,12 +140,20 @@ pub fn capture_states(
             threads.iter().map(|thread| (thread.host_tid, false)).chain([(host_pid, true)]);
         queues.map(|(tid, is_process_wide)| Ok(peek_signals(tid, is_process_wide)?)).collect()
     };
-    let mut queues = peek_all()?;
+    let host_tids = Vec::from_iter(threads.iter().map(|thread| thread.host_tid));
+    let (mut queues, mut expiries) = (peek_all()?, PendingExpiries::default());
     for _ in 0..MAX_SIGNAL_READ_COUNT {
+        expiries.measure(tracer, tracee, &host_tids, &queues, clocks)?;
         let mut batch = Batch::new(host_pid);
         let read_timers = Timers::push_queries(&mut batch, &tracee.process)?;
-        let timers = read_timers(&batch.run(tracer, tracee)?, clocks.read_now_ns());
-        if std::mem::replace(&mut queues, peek_all()?) == queues {
+        let timers = read_timers(&batch.run(tracer, tracee)?, &expiries, clocks.read_now_ns());
+        let mut previous = std::mem::replace(&mut queues, peek_all()?);
+        let mut current = queues.clone();
+        for queue in previous.iter_mut().chain(&mut current) {
+            queue.retain(|signal| !expiries.includes_signal(signal));
+        }
+        if previous == current {
+            let mut queues = current;
             let process = read_process(&results, timers, queues.pop().unwrap_or_default());
             states.iter_mut().zip(queues).for_each(|(state, queue)| state.pending_signals = queue);
             return Ok((process, states));
@@ -230,9 +244,14 @@ impl ProcessState {
         batch: &mut Batch,
         process: &Process,
         host_limits: &[[u64; 2]; 16],
-        now_ns: i64,
+        inherited: &InheritedSettings,
+        clocks: ClockOffsets,
     ) -> Result<()> {
-        for (setting, (name, prefix)) in self.settings.iter().zip(SETTING_FILES) {
+        // The skeleton has had another score.
+        let score = self.settings[0].as_ref().unwrap_or(&inherited.0[0]);
+        for (setting, (name, prefix)) in
+            [Some(score), self.settings[1].as_ref()].into_iter().zip(SETTING_FILES)
+        {
             if let Some(value) = setting {
                 std::fs::write(process.get_path(name), format!("{prefix}{value}"))
                     .with_context(|| format!("restore {name}"))?;
@@ -249,7 +268,7 @@ impl ProcessState {
             let info = batch.store(signal);
             batch.push(Sysno::rt_sigqueueinfo, words![self.pid, signal[0], info]);
         }
-        self.timers.push_restore(batch, now_ns);
+        self.timers.push_restore(batch, clocks)?;
         push_memory_bounds(batch, &self.memory_bounds, &self.auxiliary_vector, -1);
         for key in PROTECTION_KEYS.filter(|key| !self.protection_keys.contains(key)) {
             batch.push_fallible(Sysno::pkey_free, [key]);

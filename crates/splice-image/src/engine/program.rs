@@ -15,7 +15,7 @@ use rustix::net::{SocketFlags, SocketType};
 use splice_io::descriptors::{DEFAULT_RETRY_TIMEOUT, send_descriptors};
 
 use super::files::{HashCache, RootDirectory, WriteLog};
-use super::host::{CPU_FEATURES, list_excluded_features};
+use super::host::{CPU_FEATURES, count_possible_cpus, list_excluded_features};
 use super::process::Process;
 use super::process_state::InheritedSettings;
 use super::seccomp::filter::FILTER;
@@ -24,7 +24,7 @@ use super::supervisor::Supervisor;
 use super::survey;
 use super::sys::seccomp::install_filter;
 use super::threads::interrupted::InterruptedCalls;
-use super::threads::scheduling::Scheduling;
+use super::threads::scheduling::{Scheduling, limit_affinity};
 use super::tracer::TRACE_OPTIONS;
 use crate::{HostRequirements, HostView, ProgramOptions, Refusal};
 
@@ -34,6 +34,8 @@ pub(crate) struct ProgramState {
     pub supervisor: Supervisor,
     /// The features of the host on which the program started.
     pub cpu_features: BTreeSet<String>,
+    /// The program runs only on CPUs with lower numbers.
+    pub cpu_count: u32,
     /// `None` while the program sees the name of this host.
     pub host_name: Option<Vec<u8>>,
     pub file_hashes: HashCache,
@@ -78,7 +80,7 @@ impl ProgramState {
         let (monitor, supervisor) = (state.monitor.clone(), state.supervisor.clone());
         let options = state.options.clone();
         std::thread::Builder::new().name("image-tracer".into()).spawn(move || {
-            if let Err(error) = receive_launch(channel, options, &monitor) {
+            if let Err(error) = receive_launch(channel, options, &monitor, u32::MAX) {
                 tracing::debug!("the program did not start: {error:#}");
             }
             supervisor.serve_tracees(&monitor);
@@ -90,6 +92,7 @@ impl ProgramState {
     pub(super) fn launch_skeleton(
         mut options: ProgramOptions,
         cpu_features: BTreeSet<String>,
+        cpu_count: u32,
         mut view: HostView,
         spawn: impl FnOnce(HostView, OwnedFd),
     ) -> Result<Self> {
@@ -98,9 +101,10 @@ impl ProgramState {
         view.has_private_directories = !options.paths.private.is_empty();
         view.host_name.take_if(|name| *name == read_host_name());
         let (mut state, channel, hook_channel) = Self::create(options, cpu_features)?;
+        state.cpu_count = cpu_count;
         state.host_name = view.host_name.clone();
         spawn(view, hook_channel);
-        receive_launch(channel, state.options.clone(), &state.monitor)?;
+        receive_launch(channel, state.options.clone(), &state.monitor, cpu_count)?;
         Ok(state)
     }
 
@@ -123,6 +127,7 @@ impl ProgramState {
             hidden_message_sockets: Mutex::default(),
             supervisor: Supervisor::default(),
             cpu_features,
+            cpu_count: count_possible_cpus(),
             host_name: None,
             file_hashes: HashCache::default(),
             interrupted_calls: Mutex::default(),
@@ -159,7 +164,12 @@ fn read_host_name() -> Vec<u8> {
 }
 
 /// Seizes the process that runs [`run_exec_hook`], sets the launch, and lets the process continue.
-fn receive_launch(channel: OwnedFd, options: ProgramOptions, monitor: &Monitor) -> Result<()> {
+fn receive_launch(
+    channel: OwnedFd,
+    options: ProgramOptions,
+    monitor: &Monitor,
+    cpu_count: u32,
+) -> Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3), ScmCredentials(1))];
     let (mut control, mut is_root_user) = (RecvAncillaryBuffer::new(&mut space), [0]);
     let message = rustix::io::retry_on_intr(|| {
@@ -181,6 +191,7 @@ fn receive_launch(channel: OwnedFd, options: ProgramOptions, monitor: &Monitor) 
     };
     let root = Arc::new(Process::open(host_pid.as_raw_pid())?);
     ptrace::seize(Pid::from_raw(root.host_pid), TRACE_OPTIONS).context("trace the program")?;
+    limit_affinity(root.host_pid, cpu_count)?;
     let _ = monitor.launch.set(Launch {
         standard_streams: [stdin, stdout, stderr],
         is_root_user: is_root_user == [1],

@@ -10,13 +10,17 @@ use bytes::Bytes;
 use syscalls::Sysno;
 
 use super::batch::{Batch, words};
+use super::clocks::FinalClocks;
+use super::cpu_times::report_cpu_time_calls;
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
 use super::files::{DirectoryTarget, FileResolver};
-use super::host::{CPU_FEATURES, HostIdentity};
+use super::host::{CPU_FEATURES, CpuLayout, HostIdentity};
 use super::identities::{TableBuilder, install_translation};
 use super::memory::pages::write_pages;
+use super::memory::raw_clock::{MIN_SHIFT_NS, read_skew_ns, shift_raw_clock};
+use super::memory::robust_lists::HiddenRobustLists;
 use super::memory::vdso::VdsoRedirection;
-use super::process_state::ProcessState;
+use super::process_state::{ProcessState, raise_oom_score};
 use super::program::ProgramState;
 use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
 use super::refusals::{convert_error, explain_error};
@@ -57,6 +61,7 @@ pub(crate) fn run_target(
         input.wait_for_activation(&restorer.as_ref().expect("it has staged").skeleton)?;
         let mut restorer = restorer.take().expect("it has staged");
         restorer.descriptors.socket_files.commit();
+        restorer.robust_lists.reveal_lists();
         let monitor = restorer.program.monitor.clone();
         remainder = Some((restorer.program, restorer.files.temporary));
         restorer.skeleton.resume_all(&monitor)
@@ -126,6 +131,7 @@ struct Restorer {
     clocks: ClockOffsets,
     xsave_length: usize,
     vdso: Option<VdsoRedirection>,
+    robust_lists: HiddenRobustLists,
 }
 
 impl Restorer {
@@ -142,12 +148,16 @@ impl Restorer {
         else {
             bail!("the image has no header")
         };
-        let view =
-            if payload.is_empty() { HostView::default() } else { postcard::from_bytes(&payload)? };
+        let (view, cpu_layout) = match payload.is_empty() {
+            true => (HostView::default(), CpuLayout::read(u32::MAX)),
+            false => postcard::from_bytes(&payload)?,
+        };
+        let cpu_count = cpu_layout.check_host()?;
         let clocks = ClockOffsets::continue_from(clocks);
         let program = ProgramState::launch_skeleton(
             options,
             host.cpu_features.clone(),
+            cpu_count,
             view,
             |view, channel| {
                 _ = input.events.send(TargetEvent::Spawn {
@@ -161,7 +171,10 @@ impl Restorer {
         let root = launch.root.clone();
         ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);
         let mut skeleton = Skeleton::create(root.clone())?;
-        let tracee = &skeleton.get_mut(root_pid)?.tracee;
+        raise_oom_score(&root)?;
+        let (tracer, process) = skeleton.split_mut(root_pid)?;
+        let tracee = &process.tracee;
+        report_cpu_time_calls(tracer, tracee)?;
         let own_host = HostIdentity::read(tracee, CPU_FEATURES.clone(), launch.is_root_user)?;
         host.check_target(&own_host, &required_features)?;
         let directory = program.options.working_directory.as_ref();
@@ -175,6 +188,7 @@ impl Restorer {
             clocks: ClockOffsets::read(&root)?,
             xsave_length: get_extended_state(root.host_pid)?.len(),
             vdso: VdsoRedirection::plan(&host.vdso, &own_host.vdso)?,
+            robust_lists: HiddenRobustLists::default(),
         })
     }
 
@@ -214,7 +228,13 @@ impl Restorer {
                     )?;
                 }
                 Record::Pages { pid, ranges } => {
-                    write_pages(&self.skeleton.get_mut(pid)?.tracee, &ranges, &payload)?
+                    let process = self.skeleton.get_mut(pid)?;
+                    write_pages(
+                        &process.tracee,
+                        &ranges,
+                        &payload,
+                        &mut process.layout.pending_pages,
+                    )?
                 }
                 Record::Descriptors(update) => {
                     let start = Instant::now();
@@ -248,12 +268,20 @@ impl Restorer {
                     self.program.monitor.start_times.lock().restore(&mut self.skeleton, times)?
                 }
                 Record::PendingContinuations(pids) => self.skeleton.continued_pids = pids,
-                Record::Final(state) => return self.stage_image(state, input.events),
+                Record::Final(state) => {
+                    let clocks = (!payload.is_empty()).then(|| postcard::from_bytes(&payload));
+                    return self.stage_image(state, clocks.transpose()?, input.events);
+                }
             }
         }
     }
 
-    fn stage_image(&mut self, state: FinalState, events: &EventSender<TargetEvent>) -> Result<()> {
+    fn stage_image(
+        &mut self,
+        state: FinalState,
+        clocks: Option<FinalClocks>,
+        events: &EventSender<TargetEvent>,
+    ) -> Result<()> {
         let start = Instant::now();
         self.files.apply_attributes()?;
         state.system_v.restore(&mut self.skeleton, self.program.get_launch()?.root.pid)?;
@@ -285,7 +313,18 @@ impl Restorer {
                 "cannot lock a file that the source has locked: {cause}"
             ))
         })?;
-        self.clocks.wait_until_after(state.clocks)?;
+        let mut shift_ns = 0;
+        if let Some(FinalClocks { usages, skew_ns }) = clocks {
+            self.program.monitor.earlier_usage.lock().restore(&self.skeleton, &usages)?;
+            shift_ns = skew_ns.saturating_sub(read_skew_ns());
+        }
+        if shift_ns.saturating_abs() >= MIN_SHIFT_NS {
+            for process in self.skeleton.processes.values() {
+                shift_raw_clock(&mut self.skeleton.tracer, &process.tracee, shift_ns)?;
+            }
+            shift_ns = 0;
+        }
+        self.clocks.wait_until_after(state.clocks, shift_ns)?;
         ensure!(
             state.processes.len() == self.skeleton.processes.len(),
             "the image lacks the state of a process"
@@ -311,6 +350,9 @@ impl Restorer {
         let host_limits = self.skeleton.host_limits;
         let (tracer, process) = self.skeleton.split_mut(state.pid)?;
         let (tracee, host_pid) = (&process.tracee, process.tracee.process.host_pid);
+        if let Some(address) = process.layout.pending_pages.keys().next() {
+            bail!("cannot write the page {address:#x}");
+        }
         ensure!(threads.len() == process.threads.len(), "the image lacks the state of a thread");
         let host_tids = threads.iter().map(|thread| {
             process.threads.get(&thread.tid).copied().context("a thread is undefined")
@@ -319,10 +361,12 @@ impl Restorer {
 
         let mut batch = Batch::new(host_pid);
         batch.push(Sysno::close, words![process.transfer.get_fd()]);
-        state.push_restore(&mut batch, &tracee.process, &host_limits, self.clocks.read_now_ns())?;
+        let inherited = &self.program.get_launch()?.settings;
+        state.push_restore(&mut batch, &tracee.process, &host_limits, inherited, self.clocks)?;
         batch.run(tracer, tracee)?;
         let mut batch = Batch::new(host_tids.first().copied().unwrap_or(host_pid));
         for (thread, host_tid) in threads.iter().zip(&host_tids) {
+            self.robust_lists.hide_list(*host_tid, thread.get_robust_list_address())?;
             thread.push_restore(&mut batch, state.pid, *host_tid)?;
         }
         batch.run(tracer, tracee)?;

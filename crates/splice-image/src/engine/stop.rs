@@ -11,6 +11,7 @@ use nix::unistd::Pid;
 use super::batch::Tracee;
 use super::memory::mappings::find_vdso;
 use super::memory::ranges::Range;
+use super::memory::robust_lists::HiddenRobustLists;
 use super::process::{Fields, INIT_PID, Process, list_children};
 use super::program::ProgramState;
 use super::seccomp::monitor::Monitor;
@@ -63,6 +64,7 @@ impl StoppedProcess {
 
 /// Dropping it resumes the program.
 pub struct StoppedTree {
+    robust_lists: HiddenRobustLists,
     /// Parents precede their children.
     pub processes: Vec<StoppedProcess>,
     supervisor: Supervisor,
@@ -91,7 +93,12 @@ impl Stopper<'_> {
             (self.program.supervisor.clone(), Instant::now() + STOP_TIMEOUT);
         let measuring_deadline = Instant::now() + MEASURING_TIMEOUT;
         let monitor = self.program.monitor.clone();
-        let mut tree = StoppedTree { processes: Vec::new(), supervisor, monitor };
+        let mut tree = StoppedTree {
+            robust_lists: HiddenRobustLists::default(),
+            processes: Vec::new(),
+            supervisor,
+            monitor,
+        };
         // A parent stops first, because after a `vfork` it cannot stop until its child has run.
         let mut queue = VecDeque::from([(root.clone(), 0)]);
         loop {
@@ -334,6 +341,14 @@ impl StoppedTree {
         self.processes.iter().filter(|stopped| !stopped.threads.is_empty())
     }
 
+    /// Lasts until the program resumes. Its memory must have been copied.
+    pub fn hide_robust_lists(&mut self) -> Result<()> {
+        self.processes.iter().flat_map(|stopped| &stopped.threads).try_for_each(|thread| {
+            let [address, _] = requests::get_robust_list(thread.host_tid)?;
+            self.robust_lists.hide_list(thread.host_tid, address)
+        })
+    }
+
     /// Kills the program without resuming it.
     pub fn kill(mut self) {
         self.processes.drain(..).for_each(|stopped| stopped.process.kill());
@@ -350,6 +365,7 @@ impl Drop for StoppedTree {
 
 impl StoppedTree {
     fn resume_threads(&self) {
+        self.robust_lists.reveal_lists();
         let threads = || self.processes.iter().flat_map(|stopped| &stopped.threads);
         for thread in threads() {
             let _ = requests::set_registers(thread.host_tid, thread.registers);

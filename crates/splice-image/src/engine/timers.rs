@@ -1,17 +1,22 @@
 //! The interval timers and POSIX timers of a process.
 
+mod expiries;
+
 use anyhow::{Context, Result, bail, ensure};
+use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use syscalls::Sysno;
 
+pub use self::expiries::PendingExpiries;
 use super::batch::{Batch, BatchResults, words};
 use super::process::{Fields, Process};
-use super::sys::{join_time, split_time};
-use crate::Cause;
+use super::sys::{
+    PR_TIMER_CREATE_RESTORE_IDS, can_choose_timer_ids, join_time, read_clock_ns, split_time,
+};
+use crate::{Cause, ClockOffsets};
 
-const PR_TIMER_CREATE_RESTORE_IDS: i32 = 77;
 /// Before Linux 6.15, a timer gets its id only by creating all timers before it.
-const MAX_SEQUENTIAL_TIMER_ID: i32 = 4096;
+const MAX_SEQUENTIAL_TIMER_ID: i32 = 1 << 18;
 /// The kernel's name for `CLOCK_THREAD_CPUTIME_ID`.
 const OWN_THREAD_CLOCK: i32 = -2;
 
@@ -19,7 +24,7 @@ const OWN_THREAD_CLOCK: i32 = -2;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct TimerSetting {
     interval_ns: i64,
-    /// 0 if the timer is disarmed.
+    /// 0 if the timer is disarmed, and negative if the signal of that expiry is pending.
     remaining_ns: i64,
 }
 
@@ -48,6 +53,61 @@ pub struct PosixTimer {
     notification: i32,
     /// The receiver for `SIGEV_THREAD_ID`.
     tid: i32,
+}
+
+struct TimerReading {
+    interval_ns: i64,
+    /// The next expiry in the program's monotonic clock, unless the timer is disarmed.
+    deadline_ns: Option<i64>,
+    remaining_ns: i64,
+}
+
+impl PosixTimer {
+    /// A preemption makes a deadline appear later, so the earlier of two results counts.
+    fn push_query(&self, batch: &mut Batch) -> impl FnOnce(&BatchResults) -> TimerReading + use<> {
+        let outputs = [(); 2].map(|()| {
+            let (setting, time) = (batch.reserve::<[i64; 4]>(), batch.reserve::<[i64; 2]>());
+            batch.push(Sysno::timer_gettime, words![self.id, setting.address]);
+            batch.push(Sysno::clock_gettime, words![libc::CLOCK_MONOTONIC, time.address]);
+            (setting, time)
+        });
+        move |results| {
+            let readings = outputs.map(|(setting, time)| {
+                let TimerSetting { interval_ns, remaining_ns } =
+                    TimerSetting::decode(results.load(setting), 1);
+                let deadline_ns = join_time(results.load(time)).saturating_add(remaining_ns);
+                let deadline_ns = (remaining_ns != 0).then_some(deadline_ns);
+                TimerReading { interval_ns, deadline_ns, remaining_ns }
+            });
+            readings.into_iter().min_by_key(|it| it.deadline_ns).expect("there are two")
+        }
+    }
+
+    /// `deadline_ns` is in the program's monotonic clock. If it has passed, the timer counts the
+    /// expiries since then.
+    fn push_deadline(
+        &self,
+        batch: &mut Batch,
+        interval_ns: i64,
+        deadline_ns: i64,
+        clocks: ClockOffsets,
+    ) {
+        let remaining_ns = deadline_ns - clocks.read_now_ns();
+        let add_remainder = |clock| Some(read_clock_ns(clock).saturating_add(remaining_ns));
+        let absolute_ns = match self.clock {
+            libc::CLOCK_MONOTONIC => Some(deadline_ns),
+            libc::CLOCK_BOOTTIME => {
+                add_remainder(ClockId::Boottime).map(|it| it.saturating_add(clocks.boottime_ns))
+            }
+            // An absolute timer of this clock follows its steps, unlike a relative one.
+            libc::CLOCK_REALTIME if remaining_ns <= 0 => add_remainder(ClockId::Realtime),
+            _ => None,
+        };
+        let flags = if absolute_ns.is_some() { libc::TIMER_ABSTIME } else { 0 };
+        let value_ns = absolute_ns.unwrap_or(remaining_ns).max(1);
+        let value = batch.store(&[interval_ns, value_ns].map(split_time));
+        batch.push(Sysno::timer_settime, words![self.id, flags, value, 0]);
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,19 +167,26 @@ impl Timers {
     pub fn push_queries(
         batch: &mut Batch,
         process: &Process,
-    ) -> Result<impl FnOnce(&BatchResults, i64) -> Self + use<>> {
-        let mut push_query = |call, id: i32| {
+    ) -> Result<impl FnOnce(&BatchResults, &PendingExpiries, i64) -> Self + use<>> {
+        let interval_outputs = [0, 1, 2].map(|index| {
             let output = batch.reserve::<[i64; 4]>();
-            batch.push(call, words![id, output.address]);
+            batch.push(Sysno::getitimer, words![index, output.address]);
             output
-        };
-        let interval_outputs = [0, 1, 2].map(|index| push_query(Sysno::getitimer, index));
+        });
         let timers = list_posix_timers(process)?;
-        let outputs: Vec<_> =
-            timers.iter().map(|timer| push_query(Sysno::timer_gettime, timer.id)).collect();
-        Ok(move |results: &BatchResults, sample_time_ns| {
-            let settings =
-                outputs.into_iter().map(|output| TimerSetting::decode(results.load(output), 1));
+        let readers: Vec<_> = timers.iter().map(|timer| timer.push_query(batch)).collect();
+        Ok(move |results: &BatchResults, expiries: &PendingExpiries, sample_time_ns| {
+            let posix_timers = timers.into_iter().zip(readers).map(|(timer, read_timer)| {
+                let TimerReading { interval_ns, deadline_ns, remaining_ns } = read_timer(results);
+                let remaining_ns =
+                    match expiries.deadlines_ns.get(&timer.id).copied().or(deadline_ns) {
+                        _ if timer.clock < 0 => remaining_ns,
+                        Some(deadline_ns) if deadline_ns == sample_time_ns => -1,
+                        Some(deadline_ns) => deadline_ns - sample_time_ns,
+                        None => 0,
+                    };
+                (timer, TimerSetting { interval_ns, remaining_ns })
+            });
             let mut interval_timers =
                 interval_outputs.map(|output| TimerSetting::decode(results.load(output), 1000));
             // An expired periodic timer reads as disarmed until its signal is dequeued.
@@ -127,24 +194,28 @@ impl Timers {
             if real_timer.remaining_ns == 0 {
                 real_timer.remaining_ns = real_timer.interval_ns;
             }
-            Self {
-                sample_time_ns,
-                interval_timers,
-                posix_timers: timers.into_iter().zip(settings).collect(),
-            }
+            Self { sample_time_ns, interval_timers, posix_timers: posix_timers.collect() }
         })
     }
 
     /// The process must never have created a POSIX timer.
-    pub fn push_restore(&self, batch: &mut Batch, now_ns: i64) {
+    pub fn push_restore(&self, batch: &mut Batch, clocks: ClockOffsets) -> Result<()> {
+        let now_ns = clocks.read_now_ns();
         let get_elapsed_ns =
             |is_cpu_clock| if is_cpu_clock { 0 } else { (now_ns - self.sample_time_ns).max(0) };
         for (index, setting) in self.interval_timers.iter().enumerate() {
             let value = batch.store(&setting.encode(1000, get_elapsed_ns(index != 0)));
             batch.push(Sysno::setitimer, words![index, value, 0]);
         }
-        let Some((last_timer, _)) = self.posix_timers.last() else { return };
-        let is_sequential = last_timer.id < MAX_SEQUENTIAL_TIMER_ID;
+        let Some((last_timer, _)) = self.posix_timers.last() else { return Ok(()) };
+        let is_sequential = !can_choose_timer_ids();
+        ensure!(
+            !is_sequential || last_timer.id < MAX_SEQUENTIAL_TIMER_ID,
+            Cause::IncompatibleTarget(format!(
+                "needs Linux 6.15 to create the POSIX timer {}",
+                last_timer.id
+            ))
+        );
         if !is_sequential {
             batch.push(Sysno::prctl, words![PR_TIMER_CREATE_RESTORE_IDS, 1]);
         }
@@ -167,12 +238,18 @@ impl Timers {
                 0
             ]);
             batch.push(Sysno::timer_create, words![timer.clock, event, id_output]);
-            let value = batch.store(&setting.encode(1, get_elapsed_ns(timer.clock < 0)));
-            batch.push(Sysno::timer_settime, words![timer.id, 0, value, 0]);
+            if timer.clock < 0 || setting.remaining_ns == 0 {
+                let value = batch.store(&setting.encode(1, 0));
+                batch.push(Sysno::timer_settime, words![timer.id, 0, value, 0]);
+            } else {
+                let deadline_ns = self.sample_time_ns.saturating_add(setting.remaining_ns);
+                timer.push_deadline(batch, setting.interval_ns, deadline_ns, clocks);
+            }
             next_id = timer.id + 1;
         }
         if !is_sequential {
             batch.push(Sysno::prctl, words![PR_TIMER_CREATE_RESTORE_IDS, 0]);
         }
+        Ok(())
     }
 }

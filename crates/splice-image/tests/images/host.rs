@@ -5,6 +5,7 @@ use std::{
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr},
     os::fd::{AsFd, AsRawFd, OwnedFd},
+    path::PathBuf,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -87,6 +88,7 @@ impl Connection {
 
 /// How a move deviates from the normal steps.
 #[derive(Clone, Copy, Default, PartialEq)]
+#[allow(unpredictable_function_pointer_comparisons, reason = "no test compares two functions")]
 pub enum Fault {
     #[default]
     None,
@@ -97,6 +99,8 @@ pub enum Fault {
     KillProgram(usize),
     /// Changes the first byte of this text wherever a record has it.
     CorruptRecords(&'static [u8]),
+    /// Passes each record to this function, without the byte that ends a fragment.
+    EditRecords(fn(&mut Vec<u8>)),
 }
 
 pub struct Host {
@@ -112,6 +116,7 @@ pub struct Host {
     pub min_round_count: u32,
     /// Whether each move compares the frozen source with the staged target.
     pub has_oracle: bool,
+    shared_paths: Vec<PathBuf>,
     program: Option<Program>,
     /// What a target has received, until its activation.
     new_sockets: BTreeMap<ConnectionKey, OwnedFd>,
@@ -138,6 +143,7 @@ impl Host {
             mode: CopyMode::default(),
             min_round_count: 0,
             has_oracle: true,
+            shared_paths: Vec::new(),
             program: None,
             new_sockets: BTreeMap::new(),
             new_queues: Vec::new(),
@@ -146,7 +152,11 @@ impl Host {
     }
 
     pub fn start(command: &[&str]) -> Self {
-        let mut host = Self::create();
+        Self::start_with_shared_paths(command, Vec::new())
+    }
+
+    pub fn start_with_shared_paths(command: &[&str], shared_paths: Vec<PathBuf>) -> Self {
+        let mut host = Self { shared_paths, ..Self::create() };
         let (program, channel) = Program::prepare(host.build_options()).unwrap();
         host.spawn_root(command, FIRST_CLOCK_OFFSETS, false, channel);
         host.program = Some(program);
@@ -159,7 +169,11 @@ impl Host {
             init_pid: self.namespaces.init_pid(),
             working_directory: Some(SERVICE_DIRECTORY.into()),
             host_working_directory: self.namespaces.service_directory().map(Into::into),
-            paths: PathOptions { disposable: vec![std::env::temp_dir()], ..Default::default() },
+            paths: PathOptions {
+                shared: self.shared_paths.clone(),
+                disposable: vec![std::env::temp_dir()],
+                ..Default::default()
+            },
             create_socket: Arc::new(move |domain, kind, protocol| {
                 Ok(sockets.create_socket(domain.into(), kind.into(), Some(protocol.into()))?.into())
             }),
@@ -237,7 +251,7 @@ impl Host {
         let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
         let waker: Waker = Arc::new(move || _ = wakeup_sender.try_send(()));
         let mut next = Self::create();
-        next.has_oracle = self.has_oracle;
+        (next.has_oracle, next.shared_paths) = (self.has_oracle, self.shared_paths.clone());
         let target = ImageTarget::start(next.build_options(), waker.clone()).unwrap();
         let mut source = Some(ImageSource::start(self.get_program(), waker).unwrap());
         let (mut ended_round, mut target_error, mut freeze_time) = (None, None, Instant::now());
@@ -393,6 +407,12 @@ fn deliver_local_packets(queue: &PacketQueue, stop_signal: &io::PipeReader) {
 
 impl Fault {
     fn apply(self, record: Bytes) -> Bytes {
+        if let Self::EditRecords(edit_record) = self {
+            let mut bytes = record.to_vec();
+            let flags = bytes.pop();
+            edit_record(&mut bytes);
+            return bytes.into_iter().chain(flags).collect();
+        }
         let Self::CorruptRecords(text) = self else { return record };
         let mut bytes = record.to_vec();
         for index in 0..bytes.len() {

@@ -3,7 +3,10 @@
 import ctypes
 import mmap
 import os
-from collections.abc import Iterator
+import signal
+import struct
+import time
+from collections.abc import Callable, Iterator
 
 libc = ctypes.CDLL(None, use_errno=True)
 Case = Iterator[None]
@@ -55,3 +58,62 @@ def map_deleted_file_twice() -> None:
         map_memory(PAGE, flags, fd)
     os.unlink("deleted")
     os.close(fd)
+
+
+def create_timer(clock: int, number: int) -> int:
+    signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+    timer_id, event = ctypes.c_int(), struct.pack("qii48x", 0, number, 0)
+    assert libc.syscall(222, clock, event, ctypes.byref(timer_id)) == 0
+    return timer_id.value
+
+
+def start_counted_timer(clock: int) -> Callable[[], int]:
+    """Return a function that counts the expiries for which no signal has come."""
+    number, interval_ns, tick_count = signal.SIGRTMIN + 1 + clock, 2_000_000, 0
+    timer_id, start_ns = create_timer(clock, number), time.clock_gettime_ns(clock)
+    setting = struct.pack("4q", 0, interval_ns, *divmod(start_ns + interval_ns, 10**9))
+    assert libc.syscall(223, timer_id, 1, setting, None) == 0
+
+    def take_signal() -> int:
+        nonlocal tick_count
+        signal.sigwait([number])
+        tick_count += 1 + libc.syscall(225, timer_id)
+        return (time.clock_gettime_ns(clock) - start_ns) // interval_ns - tick_count
+
+    # A delay after a signal only raises a result.
+    return lambda: min(take_signal() for _ in range(100))
+
+
+def case_pending_timer_signals() -> Case:
+    """Since Linux 6.13, the signal of a deleted timer is discarded instead of delivered."""
+    numbers = [signal.SIGRTMIN + index for index in range(3)]
+    timer_ids = [create_timer(time.CLOCK_MONOTONIC, number) for number in numbers]
+    for timer_id in timer_ids:
+        assert libc.syscall(223, timer_id, 0, struct.pack("4q", 0, 0, 0, 1), None) == 0
+    while not signal.sigpending() >= set(numbers):
+        time.sleep(0.001)
+    libc.syscall(226, timer_ids[0])
+    is_delivered = signal.sigtimedwait(numbers[:1], 0) is not None
+    yield
+    libc.syscall(226, timer_ids[1])
+    assert (signal.sigtimedwait(numbers[1:2], 0) is not None) == is_delivered
+    assert signal.sigtimedwait(numbers[2:], 0)
+    assert not signal.sigtimedwait(numbers[2:], 0)
+
+
+def lock_robust_mutex(path: str) -> "ctypes.Array[ctypes.c_char]":
+    fd, attributes = os.open(path, os.O_RDWR | os.O_CREAT), ctypes.create_string_buffer(8)
+    os.ftruncate(fd, PAGE)
+    mutex = (ctypes.c_char * 64).from_address(map_memory(PAGE, mmap.MAP_SHARED, fd))
+    libc.pthread_mutexattr_setpshared(attributes, 1)
+    libc.pthread_mutexattr_setrobust(attributes, 1)
+    assert libc.pthread_mutex_init(mutex, attributes) == libc.pthread_mutex_lock(mutex) == 0
+    return mutex
+
+
+def case_large_sparse_memfd() -> Case:
+    fd = os.memfd_create("sparse")
+    os.ftruncate(fd, 2 << 40)
+    os.pwrite(fd, b"data", 1 << 40)
+    yield
+    assert (os.fstat(fd).st_size, os.pread(fd, 5, 1 << 40)) == (2 << 40, b"data\0")

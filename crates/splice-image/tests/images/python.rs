@@ -26,7 +26,12 @@ pub struct Python {
 
 impl Python {
     pub fn start() -> Self {
-        let mut host = Host::start(&["env", WITHOUT_RSEQ, "python3", "-Ic", SOURCE]);
+        Self::start_with_shared_paths(Vec::new())
+    }
+
+    pub fn start_with_shared_paths(paths: Vec<std::path::PathBuf>) -> Self {
+        let command = ["env", WITHOUT_RSEQ, "python3", "-Ic", SOURCE];
+        let mut host = Host::start_with_shared_paths(&command, paths);
         Self { control: host.connect(PORT), host }
     }
 

@@ -11,7 +11,8 @@ use rustix::fs::{OFlags, SealFlags, major, minor};
 
 use crate::Cause;
 use crate::engine::files::{
-    MAX_CONTENT_BYTES, PathClass, WriteLog, check_path_exists, has_lost_path, is_deleted,
+    MAX_CONTENT_BYTES, PathClass, WriteLog, check_path_exists, exceeds_content_limit,
+    has_lost_path, is_deleted,
 };
 use crate::engine::process::{Fields, Process};
 use crate::engine::program::Launch;
@@ -148,7 +149,7 @@ fn check_file(
     let class = if is_unnamed { PathClass::Temporary } else { class };
     Ok(Some(match () {
         _ if is_memory_device(metadata.mode(), metadata.rdev()) => return Ok(None),
-        _ if is_unnamed && metadata.len() > MAX_CONTENT_BYTES => {
+        _ if is_unnamed && exceeds_content_limit(metadata) => {
             format!("{name}, which exceeds {MAX_CONTENT_BYTES} bytes")
         }
         _ if !metadata.is_file()

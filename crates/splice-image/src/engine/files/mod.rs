@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::access::FileCredentials;
 pub use self::catalog::FileCatalog;
-pub use self::content::{FileAttributes, MAX_CONTENT_BYTES};
+pub use self::content::{FileAttributes, MAX_CONTENT_BYTES, exceeds_content_limit};
 pub use self::directory::{DirectorySource, DirectoryTarget};
 pub use self::disposable::{DisposableAccess, Ownership};
 pub use self::hashes::HashCache;

@@ -1,9 +1,10 @@
 //! Copies the content of pages out of and into a process.
 
+use std::collections::BTreeMap;
 use std::io::{IoSlice, IoSliceMut};
 use std::os::unix::fs::FileExt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use nix::unistd::Pid;
 
@@ -44,21 +45,33 @@ pub fn read_pages(
     }
 }
 
-pub fn write_pages(tracee: &Tracee, ranges: &[Range], content: &[u8]) -> Result<()> {
+/// Pages that the target could not write, by address. They were beyond the end of its copy of a
+/// file, which the running program had just extended.
+pub type PendingPages = BTreeMap<u64, Vec<u8>>;
+
+pub fn write_pages(
+    tracee: &Tracee,
+    ranges: &[Range],
+    content: &[u8],
+    pending: &mut PendingPages,
+) -> Result<()> {
     let is_valid = ranges.iter().all(|range| range.0 < range.1 && range.1 - range.0 <= CHUNK_BYTES);
     ensure!(
         is_valid && count_bytes(ranges) == content.len() as u64,
         "a page record has invalid ranges"
     );
+    for address in list_pages(ranges) {
+        pending.remove(&address);
+    }
     let pid = Pid::from_raw(tracee.process.host_pid);
     let result = process_vm_writev(pid, &[IoSlice::new(content)], &convert_to_vectors(ranges));
     // The slower `/proc/PID/mem` also writes private pages that lack `PROT_WRITE`.
     let pages = list_pages(ranges).zip(content.chunks(PAGE_SIZE as usize));
     for (address, page) in pages.skip(result.unwrap_or(0) / PAGE_SIZE as usize) {
-        tracee
-            .memory
-            .write_all_at(page, address)
-            .with_context(|| format!("write page {address:#x}"))?;
+        if tracee.memory.write_all_at(page, address).is_err() {
+            ensure!(tracee.has_control_area(), "the skeleton has been killed");
+            pending.insert(address, page.into());
+        }
     }
     Ok(())
 }

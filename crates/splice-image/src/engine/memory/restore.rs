@@ -11,7 +11,8 @@ use super::layout::{Backing, LayoutUpdate, Mapping};
 use super::mappings::{
     KERNEL_MAPPINGS, MappingFlags, MappingKind, USER_ADDRESS_LIMIT, VDSO_INDEX, parse_mappings,
 };
-use super::ranges::Range;
+use super::pages::PendingPages;
+use super::ranges::{Range, has_overlap};
 use super::vdso::VdsoRedirection;
 use crate::engine::batch::{Batch, CONTROL_ADDRESS, CONTROL_END, Tracee, words};
 use crate::engine::files::{FileId, FileResolver};
@@ -39,6 +40,7 @@ const ADVICE: [(MappingFlags, i32, Option<i32>); 8] = [
 pub struct LayoutRestorer {
     /// Where each of [`KERNEL_MAPPINGS`] waits for its final address.
     kernel_ranges: [Option<Range>; KERNEL_MAPPINGS.len()],
+    pub pending_pages: PendingPages,
 }
 
 impl LayoutRestorer {
@@ -57,7 +59,7 @@ impl LayoutRestorer {
         batch.push(Sysno::munmap, [0, CONTROL_ADDRESS]);
         batch.push(Sysno::munmap, [next_address, USER_ADDRESS_LIMIT - next_address]);
         batch.run(tracer, tracee)?;
-        Ok(Self { kernel_ranges })
+        Ok(Self { kernel_ranges, pending_pages: PendingPages::new() })
     }
 
     pub fn apply_update(
@@ -70,6 +72,12 @@ impl LayoutRestorer {
         update: &LayoutUpdate,
     ) -> Result<()> {
         let pid = tracee.process.host_pid;
+        self.pending_pages.retain(|&address, page| {
+            let is_removed = |ranges| has_overlap(ranges, (address, address + 1));
+            !is_removed(&update.unmapped)
+                && !is_removed(&update.discarded)
+                && tracee.memory.write_all_at(page, address).is_err()
+        });
         let mut batch = Batch::new(pid);
         for (start, end) in &update.unmapped {
             batch.push(Sysno::munmap, [*start, end - start]);
@@ -113,7 +121,11 @@ impl LayoutRestorer {
         }
         batch.run(tracer, tracee)?;
         if let Some((redirection, address)) = redirection.zip(old_vdso_address) {
-            let content = redirection.build_content(self.relocate_vdso(tracer, tracee)?);
+            let content = redirection.build_content(relocate_kernel_mappings(
+                tracer,
+                tracee,
+                std::mem::take(&mut self.kernel_ranges),
+            )?);
             tracee.memory.write_all_at(&content, address).context("write the old vDSO")?;
         }
 
@@ -133,25 +145,29 @@ impl LayoutRestorer {
         }
         Ok(())
     }
+}
 
-    /// Moves the kernel's mappings from where the next restore needs space. Returns the vDSO's address.
-    fn relocate_vdso(&mut self, tracer: &mut Tracer, tracee: &Tracee) -> Result<u64> {
-        let ranges = std::mem::take(&mut self.kernel_ranges);
-        let (vdso_address, _) = ranges[VDSO_INDEX].context("the vDSO's layout has changed")?;
-        let distance = (1 + RandomState::new().hash_one(()) % VDSO_SLOT_COUNT) * VDSO_SLOT_BYTES;
-        let mut batch = Batch::new(tracee.process.host_pid);
-        for range in ranges.into_iter().flatten() {
-            // Unlike `mremap`, this fails if the address is in use.
-            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
-            batch.push(
-                Sysno::mmap,
-                words![range.0 + distance, range.1 - range.0, 0, flags, -1_i32, 0],
-            );
-            push_remap(&mut batch, range, range.0 + distance);
-        }
-        batch.run(tracer, tracee)?;
-        Ok(vdso_address + distance)
+/// Moves the kernel's mappings to a random slot. Returns the vDSO's address.
+pub fn relocate_kernel_mappings(
+    tracer: &mut Tracer,
+    tracee: &Tracee,
+    ranges: [Option<Range>; KERNEL_MAPPINGS.len()],
+) -> Result<u64> {
+    let (vdso_address, _) = ranges[VDSO_INDEX].context("the vDSO's layout has changed")?;
+    let slot_offset = (1 + RandomState::new().hash_one(()) % VDSO_SLOT_COUNT) * VDSO_SLOT_BYTES;
+    let distance = (CONTROL_END + slot_offset + VDSO_SLOT_BYTES / 2).wrapping_sub(vdso_address);
+    let mut batch = Batch::new(tracee.process.host_pid);
+    for range in ranges.into_iter().flatten() {
+        // Unlike `mremap`, this fails if the address is in use.
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+        batch.push(
+            Sysno::mmap,
+            words![range.0.wrapping_add(distance), range.1 - range.0, 0, flags, -1_i32, 0],
+        );
+        push_remap(&mut batch, range, range.0.wrapping_add(distance));
     }
+    batch.run(tracer, tracee)?;
+    Ok(vdso_address.wrapping_add(distance))
 }
 
 /// `file` is a descriptor and an offset.

@@ -3,7 +3,7 @@
 //! The program has the addresses of the old functions, so the target puts a copy of the old vDSO
 //! there, whose entries jump to the new one. See `journal/image-patched-hosts.md`.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use object::read::elf::ElfFile64;
 use object::{Endianness, Object, ObjectSymbol, SymbolKind};
 
@@ -23,9 +23,10 @@ pub struct VdsoRedirection {
 impl VdsoRedirection {
     /// Returns `None` if the two are equal.
     pub fn plan(old_content: &[u8], new_content: &[u8]) -> Result<Option<Self>> {
-        if old_content == new_content {
-            return Ok(None);
-        }
+        (old_content != new_content).then(|| Self::plan_all(old_content, new_content)).transpose()
+    }
+
+    pub fn plan_all(old_content: &[u8], new_content: &[u8]) -> Result<Self> {
         let (old_functions, new_functions) =
             (list_functions(old_content)?, list_functions(new_content)?);
         let mut entries = Vec::new();
@@ -41,19 +42,31 @@ impl VdsoRedirection {
                 ))),
             }
         }
-        Ok(Some(Self { old_content: old_content.into(), entries }))
+        Ok(Self { old_content: old_content.into(), entries })
     }
 
     /// Returns the old vDSO with jumps to the new one, which is at `new_address`.
     pub fn build_content(&self, new_address: u64) -> Vec<u8> {
         let mut content = self.old_content.clone();
         for &(old_offset, new_offset) in &self.entries {
-            let address = (new_address + new_offset).to_le_bytes();
-            let jump = [&[0x48, 0xb8][..], &address, &[0xff, 0xe0]].concat();
-            content[old_offset as usize..][..jump.len()].copy_from_slice(&jump);
+            write_jump(&mut content, old_offset, new_address + new_offset);
         }
         content
     }
+
+    /// Makes the function `name` in `content` jump to `address`. Returns its offset in the new vDSO.
+    pub fn redirect_function(&self, content: &mut [u8], name: &str, address: u64) -> Result<u64> {
+        let functions = list_functions(&self.old_content)?;
+        let entry = self.entries.iter().find(|entry| functions.contains(&(name, entry.0)));
+        let &(old_offset, new_offset) = entry.with_context(|| format!("the vDSO lacks {name}"))?;
+        write_jump(content, old_offset, address);
+        Ok(new_offset)
+    }
+}
+
+fn write_jump(content: &mut [u8], offset: u64, address: u64) {
+    let jump = [&[0x48, 0xb8][..], &address.to_le_bytes(), &[0xff, 0xe0]].concat();
+    content[offset as usize..][..jump.len()].copy_from_slice(&jump);
 }
 
 /// The vDSO is linked at address 0, so the address of a symbol is its offset.

@@ -5,6 +5,7 @@ pub mod descriptor;
 pub mod jobs;
 pub mod memory;
 pub mod ptrace;
+pub mod raw_clock_stub;
 pub mod scheduling;
 pub mod seccomp;
 pub mod stat_stub;
@@ -36,4 +37,12 @@ pub fn join_time([seconds, nanoseconds]: [i64; 2]) -> i64 {
 /// Converts nanoseconds to the fields of a `struct timespec`.
 pub fn split_time(time_ns: i64) -> [i64; 2] {
     [time_ns.div_euclid(NANOSECONDS_PER_SECOND), time_ns.rem_euclid(NANOSECONDS_PER_SECOND)]
+}
+
+pub const PR_TIMER_CREATE_RESTORE_IDS: i32 = 77;
+
+pub fn can_choose_timer_ids() -> bool {
+    const GET_MODE: u64 = 2;
+    // SAFETY: this operation takes no pointer.
+    unsafe { libc::prctl(PR_TIMER_CREATE_RESTORE_IDS, GET_MODE, 0_u64, 0_u64, 0_u64) >= 0 }
 }

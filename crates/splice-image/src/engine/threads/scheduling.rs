@@ -51,3 +51,22 @@ impl Scheduling {
         )
     }
 }
+
+/// Keeps a new process, and those that it creates, on the CPUs with numbers below `cpu_count`.
+pub fn limit_affinity(host_pid: i32, cpu_count: u32) -> Result<()> {
+    let allowed = scheduling::get_affinity(host_pid)?;
+    let mut mask = allowed;
+    for number in cpu_count as usize..64 * mask.len() {
+        mask[number / 64] &= !(1 << (number % 64));
+    }
+    anyhow::ensure!(
+        mask != AffinityMask::default(),
+        Cause::IncompatibleTarget(format!(
+            "offers no CPU with a number below {cpu_count}, the count on an earlier host"
+        ))
+    );
+    if mask != allowed {
+        scheduling::set_affinity(host_pid, mask)?;
+    }
+    Ok(())
+}

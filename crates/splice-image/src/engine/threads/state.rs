@@ -135,6 +135,10 @@ impl ThreadState {
         Ok(())
     }
 
+    pub fn get_robust_list_address(&self) -> u64 {
+        self.robust_list[0]
+    }
+
     /// Must follow the thread's last injected call. `xsave_length` is this host's.
     pub fn restore_registers(&self, host_tid: i32, xsave_length: usize) -> Result<()> {
         let mut extended_state = self.extended_state.clone();
