@@ -19,6 +19,7 @@ pub fn list_trials() -> Vec<Trial> {
         discarded_page_follows_its_file_again,
         file_with_both_kinds_of_mappings_and_no_descriptor_is_refused,
         holes_of_shared_memory_stay_unallocated,
+        large_sparse_memfd_moves,
         periodic_timer_loses_no_expiry,
         program_stays_on_the_cpus_of_its_smallest_host,
         random_program_moves_exactly,
@@ -97,6 +98,13 @@ fn discarded_page_follows_its_file_again() {
     python.host.try_move(Fault::None, &mut discard_page).unwrap();
     python.evaluate(&format!("os.pwrite(fd, b'x', {index} * PAGE)"));
     assert_eq!(python.evaluate(&format!("chr(memory[{index} * PAGE])")), "x");
+}
+
+fn large_sparse_memfd_moves() {
+    let mut python = Python::start();
+    python.evaluate("next(case := use_large_sparse_memfd())");
+    python.host.move_program();
+    assert_eq!(python.evaluate("next(case, 'finished')"), "finished");
 }
 
 /// One machine has one skew, so the source claims another. Its raw clock is then expected to step.

@@ -111,7 +111,7 @@ def lock_robust_mutex(path: str) -> "ctypes.Array[ctypes.c_char]":
     return mutex
 
 
-def case_large_sparse_memfd() -> Case:
+def use_large_sparse_memfd() -> Case:
     fd = os.memfd_create("sparse")
     os.ftruncate(fd, 2 << 40)
     os.pwrite(fd, b"data", 1 << 40)
