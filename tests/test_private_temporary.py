@@ -76,15 +76,25 @@ def test_own_file_hides_the_entry_of_the_target(hosts: SeparateHosts, name: str)
 
 
 def test_files_in_a_directory_of_the_host_move(hosts: SeparateHosts, name: str) -> None:
-    directory = Path(f"/tmp/{name}")
-    for agent in hosts.cluster.agents:
-        create_public_directory(hosts.translate_path(agent.name, directory))
+    """The target lacks the directory, which must have its link when the server resumes."""
+    path = Path(f"/tmp/{name}/upload")
+    observe_path = f"""
+stop_event, observations = threading.Event(), set()
+def run_observer():
+    while not stop_event.wait(0.002):
+        observations.add(os.path.exists('{path}'))
+observer = threading.Thread(target=run_observer)
+observer.start()
+"""
     with hosts.connect_to_new_server(name) as client:
-        _, target = hosts.list_host_names(name)
-        client.execute(f"file = open('{directory}/upload', 'wb', 0); file.write(b'first')")
+        source, target = hosts.list_host_names(name)
+        create_public_directory(hosts.translate_path(source, path.parent))
+        wait_until(lambda: client.execute(f"file = open('{path}', 'wb', 0)") is None, "the link")
+        client.execute(f"file.write(b'first')\n{observe_path}")
         hosts.move_service(name)
-        client.execute("file.write(b' second')")
-        assert hosts.translate_path(target, directory / "upload").read_text() == "first second"
+        client.execute("file.write(b' second'); stop_event.set(); observer.join()")
+        assert client.evaluate("observations") == {True}
+        assert hosts.translate_path(target, path).read_text() == "first second"
 
 
 def test_open_file_is_renamed_between_private_and_working_directories(

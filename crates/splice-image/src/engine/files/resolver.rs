@@ -62,10 +62,13 @@ impl FileResolver {
             FileReference::Disposable { path, mode } => {
                 // If the file is still missing, opening it names the cause.
                 let _ = self.log.get_root().create_file(Path::new(&path), mode, None, &[]);
+                self.log.link_host_entry(Path::new(&path));
                 ResolvedFile::Path(path.into())
             }
             FileReference::OwnedDisposable { path, access } => {
-                match access.prepare_file(self.log.get_root(), Path::new(&path)) {
+                let result = access.prepare_file(self.log.get_root(), Path::new(&path));
+                self.log.link_host_entry(Path::new(&path));
+                match result {
                     Ok(()) => ResolvedFile::Path(path.into()),
                     Err(error) => ResolvedFile::Unavailable(error.downcast()?),
                 }

@@ -276,6 +276,7 @@ impl TemporaryTarget {
                 let cause =
                     match rename().or_else(|_| rename_read_only_directory(&from, &to, rename)) {
                         Ok(()) => {
+                            self.log.link_host_entry(&path);
                             self.published_paths.extend(list_tree(root, path));
                             continue;
                         }

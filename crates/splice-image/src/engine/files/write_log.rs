@@ -119,6 +119,19 @@ impl WriteLog {
         &self.options
     }
 
+    /// Links a private directory to the host's entry that contains `path`, which a move has just
+    /// created. Init would do so only after the program has resumed.
+    pub fn link_host_entry(&self, path: &Path) {
+        for directory in &self.options.paths.private {
+            let relative_path = path.strip_prefix(&directory.alias_path).ok();
+            if let Some(name) = relative_path.and_then(|it| it.iter().next()) {
+                let link = self.root.translate_path(&directory.path.join(name));
+                // The name may have a link already, or a file of the program.
+                let _ = std::os::unix::fs::symlink(directory.alias_path.join(name), link);
+            }
+        }
+    }
+
     /// Starts a call of the thread `host_tid`, which proves that its previous call has ended.
     pub fn start_call(&self, host_tid: u32) {
         let state = &mut *self.state.lock();

@@ -167,6 +167,7 @@ impl StagedFile {
         lchown(&self.staged_path, *user, *group)?;
         fs::set_permissions(&self.staged_path, Permissions::from_mode(*mode))?;
         let _ = self.log.get_root().create_ancestors(Path::new(path), &[]);
+        self.log.link_host_entry(Path::new(path));
         let result = self.open_final_entry().and_then(|entry| {
             Ok(renameat_with(CWD, &self.staged_path, CWD, &*entry, RenameFlags::NOREPLACE)?)
         });
