@@ -1,7 +1,8 @@
 //! The handle of a move's source side.
 
 use std::io;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 
@@ -27,6 +28,7 @@ pub const MAX_RECORD_BYTES: usize = 260 << 10;
 pub struct ImageSource {
     commands: mpsc::Sender<SourceCommand>,
     events: mpsc::Receiver<SourceEvent>,
+    is_cancelled: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -55,13 +57,14 @@ impl ImageSource {
     pub fn start(program: &Program, waker: Waker) -> io::Result<Self> {
         let (commands, command_receiver) = mpsc::channel();
         let (event_sender, events) = create_queue(waker);
-        let state = program.0.clone();
+        let (state, is_cancelled) = (program.0.clone(), event_sender.is_cancelled.clone());
         std::thread::Builder::new().name("image-source".into()).spawn(move || {
             if let Err(error) = engine::run_source(&state, command_receiver, &event_sender) {
-                event_sender.send(SourceEvent::Resumed(error));
+                let is_cancelled = event_sender.is_cancelled.load(Ordering::Relaxed);
+                event_sender.send(SourceEvent::Resumed(error.filter(|_| !is_cancelled)));
             }
         })?;
-        Ok(Self { commands, events })
+        Ok(Self { commands, events, is_cancelled })
     }
 
     pub fn poll_event(&self) -> Option<SourceEvent> {
@@ -88,8 +91,10 @@ impl ImageSource {
         self.send_command(SourceCommand::Freeze(sockets));
     }
 
-    /// Aborts the move. Keep polling until [`SourceEvent::Resumed`].
+    /// Aborts the move, before the engine's next record, block of a file or descriptor. Keep polling
+    /// until [`SourceEvent::Resumed`].
     pub fn thaw(&self) {
+        self.is_cancelled.store(true, Ordering::Relaxed);
         self.send_command(SourceCommand::Thaw);
     }
 

@@ -12,7 +12,7 @@ use rustix::{fs::SeekFrom, io::Errno};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Change, MirrorError,
+    Change, MirrorError, WriterState,
     source::{Sender, wrap_error},
 };
 
@@ -40,6 +40,7 @@ impl SentContent {
         file: &File,
         metadata: &Metadata,
         path: &Path,
+        writer: &WriterState,
         send: &mut Sender<'_, E>,
     ) -> Result<(), E> {
         if self.length != metadata.len() {
@@ -56,6 +57,7 @@ impl SentContent {
         }
         let mut buffer = vec![0; self.length.min(BLOCK_BYTES as u64) as usize];
         for offset in offsets {
+            writer.check_cancellation()?;
             let block = &mut buffer[..(self.length - offset).min(BLOCK_BYTES as u64) as usize];
             match file.read_exact_at(block, offset) {
                 // A file that has shrunk meanwhile gets another round.

@@ -6,6 +6,10 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -39,6 +43,14 @@ pub struct WriterState {
     pub stop_time: Option<Instant>,
     /// Each file that has had a shared mapping at any time since the first such stop.
     pub mapped_inodes: HashSet<u64>,
+    /// Another thread sets it to end the round before its next entry or block.
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+impl WriterState {
+    pub(crate) fn check_cancellation(&self) -> Result<(), MirrorError> {
+        (!self.is_cancelled.load(Ordering::Relaxed)).then_some(()).ok_or(MirrorError::Cancelled)
+    }
 }
 
 pub struct MirrorSource {
@@ -120,6 +132,7 @@ impl MirrorSource {
         let mut touched_directories = self.send_removals(&listing, send)?;
         let mut changed_paths = Vec::new();
         for (path, (kind, metadata)) in &listing {
+            writer.check_cancellation()?;
             if !self.nodes.contains_key(path) {
                 self.send_creation(path, kind, metadata, listing_time, send)?;
                 touched_directories.extend(path.parent().map(Path::to_owned));
@@ -137,7 +150,7 @@ impl MirrorSource {
                 continue;
             }
             let is_read = !matches!(kind, Kind::File | Kind::Directory)
-                || node.send_content(&self.root, path, send)?;
+                || node.send_content(&self.root, path, writer, send)?;
             node.is_complete = is_read && writer.stop_time >= Some(node.settle_time);
             changed_paths.push(path);
         }
@@ -325,6 +338,7 @@ impl Node {
         &mut self,
         root: &Path,
         path: &Path,
+        writer: &WriterState,
         send: &mut Sender<'_, E>,
     ) -> Result<bool, E> {
         let flags = (OFlags::NONBLOCK | OFlags::NOFOLLOW).bits().cast_signed();
@@ -348,7 +362,7 @@ impl Node {
             send(path, Change::SetFlags(flags.bits()))?;
         }
         if !is_directory {
-            self.content.send_changes(&file, &metadata, path, send)?;
+            self.content.send_changes(&file, &metadata, path, writer, send)?;
         }
         Ok(true)
     }

@@ -96,6 +96,22 @@ impl Fixture {
     }
 }
 
+#[test]
+fn cancellation_ends_a_round_before_the_next_block() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("file"), vec![1; 4 << 20]).unwrap();
+    let (state, mut block_count) = (create_stopped_state(), 0);
+    let result = MirrorSource::new(directory.path().into()).send_changes(&state, |record| {
+        if format!("{record:?}").contains("Write") {
+            block_count += 1;
+            state.is_cancelled.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+        Ok(())
+    });
+    assert!(matches!(result, Err(MirrorError::Cancelled)), "{result:?}");
+    assert_eq!(block_count, 1);
+}
+
 fn create_stopped_state() -> WriterState {
     WriterState { stop_time: Some(Instant::now()), ..WriterState::default() }
 }

@@ -124,6 +124,16 @@ impl<'a> RecordWriter<'a> {
         self.should_compress.store(should_compress, Ordering::Relaxed);
     }
 
+    /// Fails after a thaw. Each loop of a pause whose length depends on the program calls it, or sends.
+    pub fn check_cancellation(&self) -> Result<()> {
+        ensure!(!self.events.is_cancelled.load(Ordering::Relaxed), "the move was aborted");
+        Ok(())
+    }
+
+    pub fn get_cancellation_flag(&self) -> std::sync::Arc<AtomicBool> {
+        self.events.is_cancelled.clone()
+    }
+
     pub fn send(&self, record: &Record) -> Result<()> {
         self.send_with_payload(record, 0, |_| {})
     }
@@ -134,6 +144,7 @@ impl<'a> RecordWriter<'a> {
         length: usize,
         fill: impl FnOnce(&mut [u8]),
     ) -> Result<()> {
+        self.check_cancellation()?;
         let mut bytes = postcard::to_vec(record)?;
         let payload_offset = bytes.len();
         bytes.reserve_exact(length + 1);

@@ -93,6 +93,8 @@ pub enum Fault {
     #[default]
     None,
     ThawBeforeFreeze,
+    /// Thaws after this many records of the pause, or else after the staging.
+    ThawInPause(usize),
     ThawAfterStaging,
     /// Kills the target's root process, or the source's, at the record with this index.
     KillSkeleton(usize),
@@ -256,6 +258,7 @@ impl Host {
         let mut source = Some(ImageSource::start(self.get_program(), waker).unwrap());
         let (mut ended_round, mut target_error, mut freeze_time) = (None, None, Instant::now());
         let (mut is_frozen, mut record_count, mut round_count) = (false, 0, 0);
+        let mut thaw_record_count = None;
         let mut should_compare =
             self.has_oracle && matches!(fault, Fault::None | Fault::ThawAfterStaging);
         let mut convergence = Convergence::new(Duration::MAX);
@@ -270,6 +273,9 @@ impl Host {
                             _ => {}
                         }
                         record_count += 1;
+                        if thaw_record_count == Some(record_count) {
+                            source.iter().for_each(ImageSource::thaw);
+                        }
                         target.push_record(fault.apply(record));
                     }
                     SourceEvent::RoundEnded(summary) => ended_round = Some(summary),
@@ -303,7 +309,12 @@ impl Host {
                 assert!(differences.is_empty(), "the target differs:\n{}", differences.join("\n"));
             }
             match (&source, ended_round.take_if(|_| is_target_idle)) {
-                (Some(source), _) if is_staged && fault == Fault::ThawAfterStaging => source.thaw(),
+                (Some(source), _)
+                    if is_staged
+                        && matches!(fault, Fault::ThawAfterStaging | Fault::ThawInPause(_)) =>
+                {
+                    source.thaw()
+                }
                 (Some(_), _) if is_staged => {
                     source.take().unwrap().release();
                     target.activate();
@@ -318,6 +329,10 @@ impl Host {
                     match fault {
                         _ if !is_last => source.start_round(self.mode),
                         Fault::ThawBeforeFreeze => source.thaw(),
+                        Fault::ThawInPause(count) => {
+                            thaw_record_count = Some(record_count + count);
+                            source.freeze(self.list_sockets());
+                        }
                         Fault::KillSkeleton(index) | Fault::KillProgram(index)
                             if record_count <= index =>
                         {

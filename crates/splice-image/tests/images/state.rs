@@ -63,6 +63,7 @@ pub fn check_case(name: &str) {
     );
     assert_eq!(python.host.get_program().list_refusals(), []);
     assert_unchanged(&mut python, "an abort", |python| {
+        python.host.try_move(Fault::ThawInPause(1 + name.len() % 3), &mut |_| {}).unwrap();
         python.host.try_move(Fault::ThawAfterStaging, &mut |_| {}).unwrap()
     });
     if CASES_WITH_FILES.contains(&name) {

@@ -127,6 +127,7 @@ impl Scanner<'_> {
         let parts = map_in_parallel(&steps, |(process, fds)| -> Result<_> {
             let mut part = Vec::with_capacity(fds.len());
             for fd in fds.clone() {
+                self.files.writer.check_cancellation()?;
                 let Some(duplicate) = process.find_descriptor(fd)? else { continue };
                 let result = self.scan_descriptor(&shared, process, fd, duplicate.into());
                 let result =

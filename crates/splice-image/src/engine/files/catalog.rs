@@ -50,7 +50,7 @@ enum FileKey {
 }
 
 pub struct FileCatalog<'a> {
-    writer: &'a RecordWriter<'a>,
+    pub writer: &'a RecordWriter<'a>,
     program: &'a ProgramState,
     write_log: &'a WriteLog,
     ids: Mutex<HashMap<FileKey, FileId>>,
@@ -94,7 +94,8 @@ impl<'a> FileCatalog<'a> {
     ///
     /// Returns [`MirrorSource::get_settle_time`](splice_mirror::MirrorSource::get_settle_time).
     pub fn send_directories(&self) -> Result<Option<std::time::Instant>> {
-        let state = self.program.monitor.writers.get_writer_state()?;
+        let mut state = self.program.monitor.writers.get_writer_state()?;
+        state.is_cancelled = self.writer.get_cancellation_flag();
         let mut time = None;
         for directory in self.directories.lock().iter_mut() {
             time = time.max(directory.send_changes(&state, self.writer)?);

@@ -138,6 +138,7 @@ impl ContentCopier {
             let (memory, mut block) = (File::open(process.get_path("mem"))?, vec![0; BLOCK_BYTES]);
             let mut offset = start;
             while offset < end {
+                writer.check_cancellation()?;
                 let block = &mut block[..BLOCK_BYTES.min((end - offset) as usize)];
                 // Pages beyond the file's end are unreadable.
                 let Ok(length @ 1..) = memory.read_at(block, entry.range.0 + offset - entry.offset)
@@ -222,6 +223,7 @@ impl CopiedFile {
     ) -> Result<Vec<(u64, u128)>> {
         let (mut sent, mut block) = (Vec::new(), vec![0; BLOCK_BYTES]);
         for &offset in offsets {
+            writer.check_cancellation()?;
             let block = &mut block[..BLOCK_BYTES.min((self.sent_length - offset) as usize)];
             // A file that has shrunk meanwhile has another version in the next round.
             let hash = match self.file.read_exact_at(block, offset) {

@@ -147,6 +147,7 @@ impl SharedObject {
         chunk: &[Range],
         writer: &RecordWriter,
     ) -> Result<(Vec<(u64, u128)>, bool)> {
+        writer.check_cancellation()?;
         let mut sent = Vec::new();
         let (mut content, mut unreadable) = (vec![0; count_bytes(chunk) as usize], Vec::new());
         read_pages(tracee, chunk, &mut content, &mut unreadable);
