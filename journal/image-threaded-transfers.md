@@ -30,8 +30,8 @@ Only the last was built.
 
 A call with such evidence returns its count, or `EBADF` without one. It was `EINTR` before, which Python repeats on the new socket.
 
-The sampler runs every 50 ms while a thread is blocked in a transfer, and otherwise every second. It uses at most 1% of a core, so with thousands of threads it runs less often.
-It does not run for a program without threads.
+The sampler runs every 50 ms while a thread is blocked in a transfer other than `accept`, and otherwise every second. It uses at most 1% of a core, so with thousands of threads it runs less often.
+It skips a process that has no threads, or whose CPU clock has not advanced. The first version lacked that check, and used its whole 1% on an idle server.
 
 **What remains:** a thread closes the descriptor before the call's first sample, the number is reused, and neither check of the socket contradicts the call.
 Such a program has a race on any host, because the call may not have started yet.
@@ -46,4 +46,13 @@ Such a program has a race on any host, because the call may not have started yet
 
 ## Costs
 
-Each `dup2` has a stop, and each stop of any kind takes one more `waitid`.
+From a threaded Python server on 32 cores at a load average of 45 to 70. The new build was a debug build, and 0.5.0 a release build.
+
+| operation | 0.5.0 | now |
+|---|---|---|
+| `dup` and `close` | 0.9 µs | 1.0 µs |
+| `dup2` | 7 µs | 57 µs |
+| The sampler, while the server runs | None | At most 1% of a core |
+
+Each ptrace stop also takes one more `waitid`. A pause takes one `stat` for each thread that is blocked in a transfer. A child's exit reads one file for each thread
+of a threaded parent that ignores `SIGCHLD`. These were not measured alone.

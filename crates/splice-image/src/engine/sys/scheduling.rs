@@ -53,3 +53,14 @@ pub fn set_io_priority(tid: i32, priority: i64) -> io::Result<()> {
     check_result(unsafe { libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, tid, priority) })
         .map(drop)
 }
+
+/// Returns the CPU time of all threads of `pid`. It fails for a thread that is no leader.
+pub fn read_process_time(pid: i32) -> io::Result<[i64; 2]> {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: each call writes one value of its pointer's type.
+    match unsafe { libc::clock_getcpuclockid(pid, &raw mut clock) } {
+        0 => check_result(unsafe { libc::clock_gettime(clock, &raw mut time) })?,
+        errno => return Err(io::Error::from_raw_os_error(errno)),
+    };
+    Ok([time.tv_sec, time.tv_nsec])
+}

@@ -34,6 +34,10 @@ impl BlockedCall {
         find_blocking_descriptor(self.number, &self.arguments)
     }
 
+    pub fn is_accept(&self) -> bool {
+        [libc::SYS_accept, libc::SYS_accept4].contains(&self.number)
+    }
+
     /// Returns whether the call writes from the program's memory.
     pub fn is_buffer_output(&self) -> bool {
         [libc::SYS_write, libc::SYS_writev, libc::SYS_sendto, libc::SYS_sendmsg]

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use rustix::event::PollFlags;
 use rustix::fs::{FileType, OFlags, Stat};
 use rustix::io::Errno;
@@ -26,9 +26,10 @@ use crate::engine::sys::descriptor::{
     get_unacknowledged_length, get_unread_length, poll_descriptor,
 };
 use crate::engine::sys::ptrace::Registers;
+use crate::engine::sys::scheduling::read_process_time;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// Applies while no thread is blocked in a transfer, as in an event loop.
+/// Applies while no thread is blocked in a transfer other than `accept`, as in an event loop.
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The sampler sleeps for at least this multiple of a sample's duration.
 const SLEEP_FACTOR: u32 = 100;
@@ -42,8 +43,8 @@ pub struct CallFiles {
 /// By the host's thread id.
 #[derive(Default)]
 struct State {
-    /// The threads that have had a sibling, which may have exited since. It has every such leader.
-    threaded_tids: FxHashSet<i32>,
+    /// The leaders that have had another thread, with their process's CPU time at its last sample.
+    sample_times: FxHashMap<i32, Option<[i64; 2]>>,
     samples: FxHashMap<i32, Sample>,
     /// The descriptors that `dup2` has replaced while the thread was running. Its next stop follows.
     replaced_fds: FxHashMap<i32, RawFd>,
@@ -64,7 +65,10 @@ impl CallFiles {
     /// Records that `tid` has another thread in its process.
     pub fn mark_threaded(&self, tid: i32) {
         let mut state = self.state.lock();
-        state.threaded_tids.insert(tid);
+        // A leader creates the first of the other threads.
+        if read_process_time(tid).is_ok() {
+            state.sample_times.entry(tid).or_default();
+        }
         if std::mem::take(&mut state.is_sampler_idle) {
             self.sampler_wakeup.notify_one();
         }
@@ -72,7 +76,7 @@ impl CallFiles {
 
     pub fn remove_thread(&self, tid: i32) {
         self.forget_call(tid);
-        self.state.lock().threaded_tids.remove(&tid);
+        self.state.lock().sample_times.remove(&tid);
     }
 
     /// Call it when `tid` is known to have left its call.
@@ -89,9 +93,9 @@ impl CallFiles {
             let start = Instant::now();
             MutexGuard::unlocked(&mut state, || self.sample_threads());
             let interval = SAMPLE_INTERVAL.max(start.elapsed() * SLEEP_FACTOR);
-            if state.samples.is_empty() && !state.has_ended {
+            if state.samples.values().all(|it| it.call.is_accept()) && !state.has_ended {
                 state.is_sampler_idle = true;
-                match state.threaded_tids.is_empty() {
+                match state.sample_times.is_empty() {
                     true => self.sampler_wakeup.wait(&mut state),
                     false => _ = self.sampler_wakeup.wait_for(&mut state, IDLE_SAMPLE_INTERVAL),
                 }
@@ -108,16 +112,17 @@ impl CallFiles {
         self.sampler_wakeup.notify_one();
     }
 
+    /// It skips each process that has not run since its last sample.
     pub fn sample_threads(&self) {
-        let mut visited_tids = FxHashSet::default();
-        let threaded_tids = self.state.lock().threaded_tids.clone();
-        for threaded_tid in threaded_tids {
-            if !visited_tids.contains(&threaded_tid) {
-                visited_tids
-                    .extend(list_threads(threaded_tid).inspect(|it| self.sample_thread(*it)));
+        let pids = Vec::from_iter(self.state.lock().sample_times.keys().copied());
+        for pid in pids {
+            let Ok(time) = read_process_time(pid) else { continue };
+            let previous =
+                self.state.lock().sample_times.get_mut(&pid).and_then(|it| it.replace(time));
+            if previous != Some(time) {
+                list_threads(pid).for_each(|tid| self.sample_thread(tid));
             }
         }
-        self.state.lock().samples.retain(|tid, _| visited_tids.contains(tid));
     }
 
     /// Samples only the threads whose descriptor has changed, which costs a pause less.
@@ -219,14 +224,14 @@ impl CallFiles {
     /// That signal wakes one thread, but any other may dequeue it. The woken thread would then
     /// return its short count without a stop.
     pub fn protect_parent(&self, tid: i32) {
-        if self.state.lock().threaded_tids.is_empty() {
+        if self.state.lock().sample_times.is_empty() {
             return;
         }
         let Ok(status) = Fields::read(format!("/proc/{tid}/status")) else { return };
         let (Ok(pid), Ok(parent_pid)) = (status.parse::<i32>("Tgid"), status.parse("PPid")) else {
             return;
         };
-        let is_threaded = self.state.lock().threaded_tids.contains(&parent_pid);
+        let is_threaded = self.state.lock().sample_times.contains_key(&parent_pid);
         if pid != tid || !is_threaded || !is_signal_ignored(parent_pid, libc::SIGCHLD) {
             return;
         }
