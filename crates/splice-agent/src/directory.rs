@@ -148,7 +148,8 @@ pub(crate) fn load_launch_file<T: serde::de::DeserializeOwned>(
 }
 
 pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
+    // On a stalled disk, `mkdir` blocks even if the directory exists.
+    if path.is_dir() { Ok(()) } else { DirBuilder::new().recursive(true).mode(0o700).create(path) }
 }
 
 /// Returns the instance, and its directory, whose marker is open in `pid`.

@@ -3,14 +3,10 @@
 //! Control takes `AgentReport::Exited` as proof of fencing, and reuses the addresses. So it is sent
 //! only after the whole process group is killed and the addresses are removed.
 
-use std::{
-    collections::BTreeMap, future::pending, os::unix::process::ExitStatusExt, sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures_util::future::try_join;
-use rustix::process::Signal;
 use splice_api::{
     AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, ExitCause,
     FINISH_FILE_PATH, OUTPUT_SEPARATOR, UNKNOWN_EXIT_REASON, strip_process_output,
@@ -29,6 +25,7 @@ use crate::{
     logs::{InstanceLog, OutputRelay},
     process::Process,
     programs::{Program, SelectedProgram},
+    wrapped_programs::wait_for_program_exit,
 };
 
 /// The state in which a supervisor finds its instance.
@@ -180,13 +177,13 @@ impl Supervisor {
         host.metrics.instances.inc();
         tokio::select! {
             () = self.follow_addresses_until_exit(&process) => {}
-            () = enforce_directive(&host, assignment, &process) => {}
+            () = enforce_directive(&host, assignment.clone(), &process) => {}
+            () = end_wrapper(&host, assignment, &process) => {}
             () = log.rotate_periodically(|| host.get_config().log_limit_bytes) => {}
         }
         let status = process.reap_group().await;
         host.metrics.instances.dec();
-        let is_killed = status.is_none_or(|it| it.signal() == Some(Signal::KILL.as_raw()));
-        let cause = if is_killed { ExitCause::Killed } else { ExitCause::Exited };
+        let cause = status.map_or(ExitCause::Killed, ExitCause::from_status);
         let reason = status.map_or(UNKNOWN_EXIT_REASON.into(), |status| {
             format!("the process ended with {status}")
         });
@@ -293,6 +290,18 @@ async fn enforce_directive(
     process.terminate_group();
     sleep(save_timeout + Duration::from_millis(host.get_config().stop_timeout_ms)).await;
     process.kill_group();
+    pending().await
+}
+
+/// Kills a wrapper that outlives its program, unless the instance is being stopped. It never returns.
+async fn end_wrapper(host: &Host, assignment: watch::Receiver<AgentInstance>, process: &Process) {
+    let directory = host.directory.instance_path(assignment.borrow().instance_id);
+    wait_for_program_exit(&directory, process.record().pid).await;
+    sleep(Duration::from_millis(host.get_config().stop_timeout_ms)).await;
+    if assignment.borrow().directive == Directive::Run {
+        tracing::warn!("killing the instance's wrapper, whose program has exited");
+        process.kill_group();
+    }
     pending().await
 }
 

@@ -14,6 +14,9 @@ pub const LAUNCH_FILE_VARIABLE: &str = "SPLICE_LAUNCH_FILE";
 pub const REPORT_DIRECTORY_NAME: &str = "reports";
 /// An instance creates this file when its service finishes. It is in [`REPORT_DIRECTORY_NAME`].
 pub const FINISH_FILE_PATH: &str = "reports/finished";
+/// The instance's process creates this file, locks it for its lifetime, and then writes its pid. It
+/// is in [`REPORT_DIRECTORY_NAME`].
+pub const PROCESS_FILE_PATH: &str = "reports/process";
 /// A target or replica has this file until its activation. It is in [`REPORT_DIRECTORY_NAME`].
 pub const STANDBY_FILE_PATH: &str = "reports/standby";
 /// `agent --stop-instances` creates this empty file in [`REPORT_DIRECTORY_NAME`] before its SIGTERM.

@@ -3,6 +3,8 @@
 //! Each report is idempotent, and one that no longer applies is ignored without an error. Senders
 //! retry until the call succeeds, and need no idempotency key.
 
+use std::{os::unix::process::ExitStatusExt, process::ExitStatus};
+
 use serde::{Deserialize, Serialize};
 use splice_proto::id::{Epoch, InstanceId, MapVersion};
 
@@ -20,6 +22,8 @@ pub fn strip_process_output(reason: &str) -> &str {
 pub const RESTORE_FAILURE_REASON: &str = "the target cannot restore the checkpoint";
 /// The start of the reason of an exit whose status the agent could not collect.
 pub const UNKNOWN_EXIT_REASON: &str = "the process exited";
+/// JSON escapes a byte as up to six.
+const MAX_REASON_BYTES: usize = 4096;
 const KILL_MARKER: &str = "(SIGKILL)";
 pub(crate) const REASON_MARKERS: [&str; 4] =
     [OUTPUT_SEPARATOR, RESTORE_FAILURE_REASON, UNKNOWN_EXIT_REASON, KILL_MARKER];
@@ -31,13 +35,24 @@ pub(crate) const REASON_MARKERS: [&str; 4] =
 pub enum ExitCause {
     /// It ended or failed by itself, so its last input may be the cause.
     Exited,
-    /// It got SIGKILL, or its host was lost.
+    /// A signal from outside has ended it, or its host was lost.
     Killed,
     /// It stopped after SIGTERM.
     Terminated,
 }
 
 impl ExitCause {
+    /// Returns the cause of an exit with `status`. A shell reports its command's signal as 128 more.
+    pub fn from_status(status: ExitStatus) -> Self {
+        const EXTERNAL_SIGNALS: [i32; 4] = [1, 2, 9, 15]; // SIGHUP, SIGINT, SIGKILL and SIGTERM
+        let signal = status.signal().or(status.code().map(|code| code - 128));
+        if signal.is_some_and(|it| EXTERNAL_SIGNALS.contains(&it)) {
+            Self::Killed
+        } else {
+            Self::Exited
+        }
+    }
+
     /// Returns the cause of a report from release 0.4.0 or earlier, which has only a `reason`.
     pub fn infer_from_reason(reason: &str) -> Self {
         let summary = strip_process_output(reason);
@@ -191,6 +206,18 @@ pub enum AgentReport {
 }
 
 impl InstanceReport {
+    /// Shortens a text of the service, so that control never refuses the report for its size.
+    pub fn truncate_reason(&mut self) {
+        if let Self::Aborted { reason, .. }
+        | Self::Stopped { reason, .. }
+        | Self::RefusesMoves { reason }
+        | Self::ReplicaLost { reason, .. }
+        | Self::ReplicaSupport { refusal: Some(reason) } = self
+        {
+            reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+        }
+    }
+
     /// Returns whether clients are stalled until the report is committed.
     pub fn is_urgent(&self) -> bool {
         matches!(

@@ -12,6 +12,8 @@ use tokio::{
 use crate::{ControlClient, failover::Nodes, request::collect_body};
 
 const MAX_BATCH_LENGTH: usize = 256;
+/// Control refuses an instance's body of over 64 KiB.
+const MAX_BATCH_BYTES: usize = 60 << 10;
 /// After this, the connections of a batch are dropped and it starts again on new ones.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -97,7 +99,8 @@ async fn post_reports<Report: Serialize>(
     let mut entries = Vec::new();
     while !entries.is_empty() || receiver.recv_many(&mut entries, MAX_BATCH_LENGTH).await > 0 {
         let (mut reports, mut waiters) = (Vec::new(), Vec::new());
-        for entry in entries.drain(..) {
+        let batch_length = count_fitting_entries(&entries);
+        for entry in entries.drain(..batch_length) {
             match entry {
                 Entry::Report(report) => reports.push(report),
                 Entry::Flush(waiter) => waiters.push(waiter),
@@ -125,6 +128,31 @@ async fn post_reports<Report: Serialize>(
             _ => false,
         };
         let queued_entries = std::iter::from_fn(|| receiver.try_recv().ok());
-        entries.extend(queued_entries.skip_while(is_redundant).take(MAX_BATCH_LENGTH));
+        if entries.is_empty() {
+            entries.extend(queued_entries.skip_while(is_redundant).take(MAX_BATCH_LENGTH));
+        }
     }
+}
+
+/// Returns how many of the first `entries` make one body, which is at least one.
+fn count_fitting_entries<Report: Serialize>(entries: &[Entry<Report>]) -> usize {
+    let mut byte_count = 0;
+    let has_room = |entry: &&Entry<Report>| {
+        if let Entry::Report(report) = entry {
+            byte_count += serde_json::to_vec(report).map_or(0, |it| it.len() + 1);
+        }
+        byte_count <= MAX_BATCH_BYTES
+    };
+    entries.iter().take_while(has_room).count().max(1)
+}
+
+#[test]
+fn long_reasons_leave_every_batch_below_the_limit() {
+    let build_entry = |_| {
+        let mut report = InstanceReport::RefusesMoves { reason: "\u{1}é".repeat(100_000) };
+        report.truncate_reason();
+        assert!(serde_json::to_vec(&report).unwrap().len() < MAX_BATCH_BYTES);
+        Entry::Report(report)
+    };
+    assert_eq!(count_fitting_entries(&Vec::from_iter((0..9).map(build_entry))), 5);
 }

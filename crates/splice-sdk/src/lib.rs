@@ -53,7 +53,7 @@ pub use hold::MoveHold;
 pub use http::{request::HttpRequest, response::HttpResponse};
 pub use mailbox::{Mailbox, MailboxClosed};
 pub use options::{Options, PingHandling};
-pub use runtime::{RunError, Runtime, run, set_host_requirements};
+pub use runtime::{RunError, Runtime, claim_launch, run, set_exit_cause, set_host_requirements};
 pub use service::Service;
 pub use splice_proto::id::InstanceId;
 pub use types::{

@@ -55,6 +55,7 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
 }
 
 fn serve_instance(arguments: SidecarArguments) -> Result<()> {
+    splice_sdk::claim_launch()?;
     splice_node::raise_descriptor_limit();
     let mut options = Options {
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),

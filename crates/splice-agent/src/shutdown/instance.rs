@@ -98,15 +98,20 @@ impl TrackedInstance {
 
     /// Sends the next SIGTERM to the one of `sdk_pids` that belongs to `process`. A wrapper would
     /// exit, which ends the instance, or forward a second signal, which does too.
-    pub fn send_signal(&mut self, process: &Process, sdk_pids: &[Pid]) {
+    pub fn send_signal(&mut self, process: &Process, sdk_pids: &[Pid], is_disk_stalled: bool) {
         let (directory, leader) = (self.directory.clone(), process.record().clone());
         let instance = [ExitedInstance { directory, leader }];
         let sdk_pid = sdk_pids.iter().find(|pid| is_descendant(pid.as_raw_pid(), &instance));
         match (sdk_pid, self.signalled) {
             (Some(&pid), Signalled::Never | Signalled::WhileStarting) => {
                 // A concurrent run may have sent the first signal, and a second would end the holder.
-                let creation = File::create_new(self.directory.join(TERMINATION_FILE_PATH));
-                if !creation.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists) {
+                let path = self.directory.join(TERMINATION_FILE_PATH);
+                let is_repeated = match is_disk_stalled {
+                    true => path.exists(),
+                    false => File::create_new(path)
+                        .is_err_and(|it| it.kind() == io::ErrorKind::AlreadyExists),
+                };
+                if !is_repeated {
                     tracing::info!(service = self.service_name, answer = ?self.answer, "sending SIGTERM");
                     let _ = kill_process(pid, Signal::TERM);
                 }

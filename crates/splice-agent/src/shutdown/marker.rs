@@ -3,13 +3,17 @@
 use std::{
     fs::{self, File},
     io,
-    time::{Duration, SystemTime},
+    process::{Command, Stdio},
+    thread,
+    time::{Duration, Instant, SystemTime},
 };
 
 use crate::directory::DataDirectory;
 
 /// Control avoids the host for this long after `stop_instances` has ended, or until the agent restarts.
 const POWER_OFF_PERIOD: Duration = Duration::from_secs(300);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Returns whether `stop_instances` is running.
 pub(crate) fn is_stopping_instances(directory: &DataDirectory) -> bool {
@@ -27,6 +31,23 @@ pub(crate) fn remove_marker(directory: &DataDirectory) {
     if !is_stopping_instances(directory) {
         let _ = fs::remove_file(directory.get_shutdown_marker_path());
     }
+}
+
+/// Returns whether a write to the data directory blocks. A child process tries it, because a
+/// blocked thread would keep this process from exiting.
+pub(super) fn is_disk_stalled(directory: &DataDirectory) -> bool {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", r#": >> "$1""#, "splice-probe"]).arg(directory.get_shutdown_marker_path());
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    let Ok(mut child) = command.spawn() else { return false };
+    let deadline = Instant::now() + PROBE_TIMEOUT;
+    while matches!(child.try_wait(), Ok(None)) {
+        if Instant::now() >= deadline {
+            return true;
+        }
+        thread::sleep(PROBE_POLL_INTERVAL);
+    }
+    false
 }
 
 pub(super) fn lock_marker(directory: &DataDirectory) -> io::Result<File> {

@@ -9,6 +9,7 @@ mod policy;
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
+    io,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -40,6 +41,7 @@ type Processes = HashMap<InstanceId, Process>;
 
 struct Shutdown {
     directory: DataDirectory,
+    is_disk_stalled: bool,
     client: ControlClient,
     start_time: Instant,
     deadlines: Deadlines,
@@ -61,7 +63,12 @@ pub(crate) async fn stop_instances(
     splice_node::raise_descriptor_limit();
     let start_time = Instant::now();
     let directory = DataDirectory::create(&config.data_directory)?;
-    let marker = marker::lock_marker(&directory)
+    let is_disk_stalled = marker::is_disk_stalled(&directory);
+    let marker = match is_disk_stalled {
+        true => Err(io::Error::other("writes to data_directory block")),
+        false => marker::lock_marker(&directory),
+    };
+    let marker = marker
         .inspect_err(|error| tracing::warn!(%error, "cannot keep new instances off this host"));
     // Name resolution may have stopped already. Discovery adds the members that the agent has saved.
     let addresses = config.control_addresses.resolve().unwrap_or_default();
@@ -69,6 +76,7 @@ pub(crate) async fn stop_instances(
     client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
     let mut shutdown = Shutdown {
         directory,
+        is_disk_stalled,
         client,
         start_time,
         deadlines: Deadlines::new(timeout),
@@ -198,7 +206,7 @@ impl Shutdown {
             };
             if should_signal {
                 let pids = sdk_pids.take().map_or_else(list_sdk_pids, Ok)?;
-                instance.send_signal(process, sdk_pids.insert(pids));
+                instance.send_signal(process, sdk_pids.insert(pids), self.is_disk_stalled);
             }
         }
         for chunk in reports.chunks(MAX_INSTANCES_PER_CALL) {

@@ -132,7 +132,8 @@ impl Control {
         })
     }
 
-    pub(super) fn queue_report(&mut self, report: InstanceReport) {
+    pub(super) fn queue_report(&mut self, mut report: InstanceReport) {
+        report.truncate_reason();
         self.queued_reports.push(report);
     }
 

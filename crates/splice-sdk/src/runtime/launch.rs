@@ -1,19 +1,11 @@
 //! Obtains the instance's identity: from an agent's launch file, or with a join token.
 
-use std::{
-    env,
-    fmt::Display,
-    fs,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    pin::pin,
-    time::Duration,
-};
+use std::{env, fmt::Display, fs, net::SocketAddr, path::Path, pin::pin, time::Duration};
 
 use mio::net::TcpListener;
 use splice_api::{
-    ControlEndpoints, ENDPOINTS_FILE_PATH, ErrorCode, FINISH_FILE_PATH, JoinRequest,
-    LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchResponse, path,
+    ControlEndpoints, ENDPOINTS_FILE_PATH, ErrorCode, JoinRequest, LAUNCH_FILE_VARIABLE,
+    LAUNCH_FILE_VERSION, LaunchFile, LaunchResponse, path,
 };
 use splice_client::{ControlAddresses, ControlClient};
 use splice_identity::SigningRequest;
@@ -41,24 +33,8 @@ pub(super) struct Startup {
     pub(super) endpoints: EndpointWatcher,
     pub(super) listener: TcpListener,
     pub(super) has_agent: bool,
-    /// Tells the agent, if there is one, that the service has finished.
-    pub(super) finish_file: Option<PathBuf>,
     /// SIGTERM arrived during the join. The instance only reports its stop, which frees the move.
     pub(super) is_terminated: bool,
-}
-
-/// Tells the agent, if there is one, that the working directory has no files of a holder yet.
-pub(super) fn create_standby_file() -> Option<PathBuf> {
-    let path = Path::new(&env::var_os(LAUNCH_FILE_VARIABLE)?)
-        .with_file_name(splice_api::STANDBY_FILE_PATH);
-    std::fs::File::create(&path).is_ok().then_some(path)
-}
-
-/// Tells `agent --stop-instances` whether an exit loses the service.
-pub(super) fn update_only_copy_file(has_only_copy: bool) -> Option<()> {
-    let path = Path::new(&env::var_os(LAUNCH_FILE_VARIABLE)?)
-        .with_file_name(splice_api::ONLY_COPY_FILE_PATH);
-    std::fs::File::create(path).ok()?.set_len(has_only_copy.into()).ok()
 }
 
 pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, RunError> {
@@ -68,21 +44,13 @@ pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, Run
             RunError::Launch(format!("cannot read the launch file {}: {error}", path.display()))
         })?;
         let listener = bind_listener(file.launch.placement.private_address)?;
-        let finish_file = Some(path.with_file_name(FINISH_FILE_PATH));
         let source = EndpointSource::Agent(path.with_file_name(ENDPOINTS_FILE_PATH));
         let LaunchFile { control_addresses, ca_certificate_pem, .. } = file.clone();
         let endpoints = EndpointWatcher::new(
             source,
             ControlEndpoints { control_addresses, ca_certificate_pem },
         );
-        Ok(Startup {
-            file,
-            endpoints,
-            listener,
-            has_agent: true,
-            finish_file,
-            is_terminated: false,
-        })
+        Ok(Startup { file, endpoints, listener, has_agent: true, is_terminated: false })
     } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
         join_cluster(token.trim().to_owned(), terminate).await
     } else {
@@ -145,7 +113,7 @@ async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, 
         private_key_pem,
         relay: None,
     };
-    Ok(Startup { file, endpoints, listener, has_agent: false, finish_file: None, is_terminated })
+    Ok(Startup { file, endpoints, listener, has_agent: false, is_terminated })
 }
 
 /// Repeats `request` until the service needs an instance. Also returns whether SIGTERM has arrived.

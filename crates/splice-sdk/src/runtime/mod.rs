@@ -7,11 +7,14 @@ mod event_loop;
 mod health;
 mod launch;
 mod probes;
+mod report_files;
 mod socket;
 pub(crate) mod token;
 
+pub use event_loop::set_exit_cause;
 pub(crate) use health::COPIED_BYTES;
 pub use health::set_host_requirements;
+pub use report_files::claim_launch;
 use std::{io, net::SocketAddr, sync::Arc};
 
 use token::EventSource;

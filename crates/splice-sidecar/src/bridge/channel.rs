@@ -3,7 +3,7 @@
 use std::{
     io::{self, ErrorKind, Write},
     net::Shutdown,
-    os::fd::{AsRawFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, OwnedFd},
     time::{Duration, Instant},
 };
 
@@ -17,6 +17,7 @@ use rustix::{
 };
 use socket2::Socket;
 use splice_image::{ConnectionKey, ConnectionQueues, DetachedConnection, RelayedSocket};
+use splice_io::socket::get_send_queue_len;
 
 use super::{
     frame::{Event, Frame},
@@ -104,6 +105,12 @@ impl Channel {
 
     pub fn backlog_bytes(&self) -> usize {
         self.output.len()
+    }
+
+    /// Returns whether a child without namespaces has read every event.
+    pub fn is_output_read(&self) -> bool {
+        let queue_len = self.get_socket().and_then(|it| get_send_queue_len(it.as_fd()));
+        self.output.is_empty() && queue_len.is_ok_and(|it| it == 0)
     }
 
     pub fn is_congested(&self) -> bool {

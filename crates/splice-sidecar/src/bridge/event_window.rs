@@ -178,9 +178,14 @@ impl EventWindow {
     pub fn poll_health_ping(&mut self, now: Instant) -> bool {
         let is_due = self.unanswered_batches.is_empty();
         if is_due {
-            self.unanswered_batches.push_back((now, Batch::default()));
+            self.record_probe(now);
         }
         is_due
+    }
+
+    /// Records a `Ping` that ends no batch.
+    pub fn record_probe(&mut self, now: Instant) {
+        self.unanswered_batches.push_back((now, Batch::default()));
     }
 
     /// Ends the oldest batch, and returns the clients to resume.

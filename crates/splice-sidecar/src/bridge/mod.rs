@@ -23,6 +23,7 @@ use std::{
     mem,
     net::SocketAddr,
     os::fd::AsFd,
+    task::Poll,
     time::{Duration, Instant},
 };
 
@@ -78,6 +79,8 @@ pub(crate) struct Bridge {
     window: EventWindow,
     /// The service has sent a frame since the last health check ended.
     has_responded: bool,
+    /// A health check has sent a `Ping` while `Checkpoint` was unanswered.
+    has_probe: bool,
     /// The `Ping` that follows a moved service's `Activate` is unanswered.
     is_activate_unanswered: bool,
     /// The epoch that the service was last given.
@@ -123,6 +126,7 @@ impl Bridge {
         let bridge = Self {
             window: EventWindow::new(),
             has_responded: false,
+            has_probe: false,
             is_activate_unanswered: false,
             announced_epoch: 0,
             images,
@@ -233,6 +237,18 @@ impl Bridge {
             result = read_result.map_err(|error| self.add_exit_status(error));
         }
         self.check_child(context, result);
+    }
+
+    /// During a checkpoint a child answers no `Ping`, but it reads one unless its event loop hangs.
+    fn poll_reading(&mut self, context: &mut Context) -> Poll<()> {
+        if !mem::replace(&mut self.has_probe, true) {
+            self.window.record_probe(context.now());
+            self.closed_streams.record_batch_ping();
+            self.channel.push_event(Event::Ping, 0, &[]);
+            self.flush_events(context);
+        }
+        self.has_probe = !self.channel.is_output_read();
+        if self.has_probe { Poll::Pending } else { Poll::Ready(()) }
     }
 
     fn add_exit_status(&mut self, error: anyhow::Error) -> anyhow::Error {

@@ -54,6 +54,10 @@ impl Service for Bridge {
         if mem::take(&mut self.has_responded) {
             return Poll::Ready(());
         }
+        if self.state.is_checkpoint_pending() {
+            return self.poll_reading(context);
+        }
+        self.has_probe = false;
         if self.state.accepts_events() && self.window.poll_health_ping(context.now()) {
             self.channel.push_event(Event::Ping, 0, &[]);
         }

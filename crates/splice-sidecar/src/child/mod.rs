@@ -238,6 +238,8 @@ impl Child {
         match &self.exit_status {
             Some(Err(_)) => bail!("{:?} ended with an unknown status", self.arguments.command[0]),
             Some(Ok(status)) => {
+                splice_sdk::set_exit_cause(splice_api::ExitCause::from_status(*status));
+                // Control of release 0.4.0 finds the cause in the text.
                 let signal = if status.code() == Some(SHELL_KILL_CODE) { " (SIGKILL)" } else { "" };
                 bail!("{:?} ended with {status}{signal}", self.arguments.command[0])
             }
