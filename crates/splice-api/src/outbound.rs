@@ -99,8 +99,10 @@ pub struct OutboundView {
     /// The service's and the cluster's.
     pub destinations: Vec<Destination>,
     pub resettable: Vec<Destination>,
-    /// In order of preference.
+    /// In order of preference. It is empty while one may still have a replaced instance's writes.
     pub gateways: Vec<OutboundGateway>,
     /// No gateway of the group can carry them, so connections leave from the host.
     pub is_unsupported: bool,
+    /// The service has a `udp://` URL, so a datagram from its server's port may be for a client.
+    pub has_udp_url: bool,
 }

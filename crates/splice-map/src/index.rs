@@ -252,5 +252,6 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
             || service.replication.is_changing()
             || !service.evacuations.is_empty()
             || service.replication.promotion_version.is_some()
+            || service.recovery.outbound_fence.is_some()
             || service.redirects.route_version.is_some())
 }

@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 
+use serde::{Deserialize, Serialize};
 use splice_api::{
     ApiError, ClusterOutbound, DEFAULT_MAX_OUTBOUND_CONNECTIONS, Destination, Directive,
-    OutboundAccess, OutboundGateway, OutboundSettings, OutboundUpdate, OutboundView,
+    OutboundAccess, OutboundGateway, OutboundSettings, OutboundUpdate, OutboundView, Scheme,
 };
 use splice_proto::id::{InstanceId, MapVersion};
 
@@ -18,6 +19,21 @@ use crate::{
 /// Each list is part of every instance's view.
 const MAX_DESTINATION_COUNT: usize = 256;
 const MAX_CONNECTION_LIMIT: u32 = 1 << 20;
+
+/// An instance's exit confirms a fence, but a paused gateway may still have the instance's writes.
+/// So the next generation gets no gateway for its outbound connections while this exists.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct OutboundFence {
+    /// The version that gateways must apply.
+    pub version: MapVersion,
+    /// When no old instance could be active any more.
+    pub started_at_ms: u64,
+}
+
+impl OutboundFence {
+    /// It exceeds a gateway's default `timeouts.link_ms`, after which the gateway discards a link's input.
+    pub const TIMEOUT_MS: u64 = 10_000;
+}
 
 impl RouteMap {
     pub fn get_outbound_settings(&self) -> ClusterOutbound {
@@ -82,6 +98,25 @@ fn iter_running_ids(instances: &[InstanceRecord]) -> impl Iterator<Item = Instan
 }
 
 impl ServiceRecord {
+    /// Call it when the fence of `version` ends, also if no gateway has applied that yet.
+    pub(crate) fn start_outbound_fence(&mut self, version: MapVersion, cluster: &Cluster) {
+        if cluster.is_version_6() && self.may_have_outbound_connections(cluster) {
+            self.recovery.outbound_fence =
+                Some(OutboundFence { version, started_at_ms: cluster.time_ms });
+            self.view_version = cluster.version;
+        }
+    }
+
+    /// Records that no gateway will relay a write of what `version` fenced.
+    pub(crate) fn confirm_outbound_fence(&mut self, version: MapVersion, cluster: &Cluster) {
+        let recovery = &mut self.recovery;
+        // The gateways have confirmed this fence themselves, so it needs no outbound fence.
+        let is_current = recovery.fence_version.take_if(|it| *it == version).is_some();
+        if recovery.outbound_fence.take_if(|it| is_current || it.version == version).is_some() {
+            self.view_version = cluster.version;
+        }
+    }
+
     /// Returns whether gateways must learn of the change from the instances `previous`.
     pub(crate) fn has_outbound_access_changed(
         &self,
@@ -118,6 +153,7 @@ impl ServiceRecord {
         let mut view = OutboundView {
             destinations: [&own.destinations[..], &shared.destinations].concat(),
             resettable: [&own.resettable[..], &shared.resettable].concat(),
+            has_udp_url: self.spec.listen.iter().any(|url| url.scheme == Scheme::Udp),
             ..OutboundView::default()
         };
         if !self.may_have_outbound_connections(cluster) {
@@ -141,6 +177,9 @@ impl ServiceRecord {
         view.is_unsupported = view.gateways.is_empty()
             && records().next().is_some()
             && records().all(|it| it.steering.profile.is_some() || it.steering.is_silent);
+        if self.recovery.outbound_fence.is_some() {
+            view.gateways.clear();
+        }
         view
     }
 

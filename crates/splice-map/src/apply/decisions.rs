@@ -68,7 +68,10 @@ impl RouteMap {
                 });
             }
             Decision::ConfirmFence { service_id, fence_version } => {
-                self.update_service(service_id, |service, _| service.confirm_fence(fence_version));
+                self.update_service(service_id, |service, cluster| {
+                    service.confirm_fence(fence_version);
+                    service.confirm_outbound_fence(fence_version, cluster);
+                });
             }
             Decision::ForgetInstance { instance_id } => {
                 self.update_by_instance(instance_id, |service, _| {

@@ -10,6 +10,7 @@ use splice_proto::id::MapVersion;
 use super::Observation;
 use crate::{
     Decision, RecoveryStep,
+    outbound::OutboundFence,
     service::{InstanceRecord, MoveRecord, ServiceRecord},
 };
 
@@ -57,6 +58,7 @@ impl Observation<'_> {
         for service in self.map.iter_in_transition() {
             decisions.extend(self.check_recovery(service));
             decisions.extend(self.check_promotion(service));
+            decisions.extend(self.check_outbound_fence(service));
             decisions.extend(self.check_recall(service));
             decisions.extend(self.check_redirects(service));
             decisions.extend(self.check_replica(service));
@@ -81,6 +83,17 @@ impl Observation<'_> {
                     .is_some_and(|load| load.applied_version >= fence_version)
             });
         is_applied.then_some(Decision::ConfirmFence { service_id: service.id(), fence_version })
+    }
+
+    fn check_outbound_fence(&self, service: &ServiceRecord) -> Option<Decision> {
+        let OutboundFence { version: fence_version, started_at_ms } =
+            service.recovery.outbound_fence?;
+        let is_confirmed = self.has_elapsed(started_at_ms, OutboundFence::TIMEOUT_MS)
+            || service.iter_reaching_gateways(&self.map.cluster, fence_version).all(|gateway| {
+                self.get_gateway_load(gateway).is_some_and(|it| it.applied_version >= fence_version)
+                    || self.is_gateway_unheard_for(gateway, OutboundFence::TIMEOUT_MS)
+            });
+        is_confirmed.then_some(Decision::ConfirmFence { service_id: service.id(), fence_version })
     }
 
     fn check_recovery(&self, service: &ServiceRecord) -> Option<Decision> {

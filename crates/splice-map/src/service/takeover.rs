@@ -69,6 +69,8 @@ pub(crate) struct Recovery {
     /// The holder's epoch in the latest confirmed recall.
     #[serde(with = "As::<crate::Since6>")]
     pub recalled_epoch: Epoch,
+    #[serde(with = "As::<crate::Since6>")]
+    pub outbound_fence: Option<crate::outbound::OutboundFence>,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -364,7 +366,9 @@ impl ServiceRecord {
         let may_be_active = self.recovery.has_unknown_instances
             || self.instances.iter().any(|instance| instance.may_be_active);
         if !may_be_active {
-            self.recovery.fence_version = None;
+            if let Some(fence_version) = self.recovery.fence_version.take() {
+                self.start_outbound_fence(fence_version, cluster);
+            }
             self.activate_forced_takeover(cluster);
         }
     }

@@ -235,3 +235,34 @@ fn crash_loop_backs_off() {
     assert_contains(fleet.get_service("s0").waiting_for, "backoff");
     assert_contains(fleet.get_service("s0").last_failure, "SIGKILL");
 }
+
+#[test]
+fn successor_gets_no_outbound_gateway_while_one_may_relay_the_exited_holder() {
+    for should_resume in [true, false] {
+        let mut fleet = Fleet::with_service();
+        let destinations = Some(vec!["10.0.0.0/8".parse().unwrap()]);
+        let update = OutboundUpdate { destinations, ..Default::default() };
+        fleet.apply(Command::UpdateOutbound(update)).unwrap();
+        let address = "10.0.0.1:7410".parse().unwrap();
+        let outbound = Some(OutboundListener { address, is_dedicated: false, is_spare: false });
+        let profile = GatewayProfile { outbound, ..Default::default() };
+        let applied_version = MapVersion(u64::MAX);
+        let heartbeat = GatewayHeartbeat { profile, applied_version, ..Default::default() };
+        fleet.gateway_loads.insert("g0".to_owned(), heartbeat);
+        fleet.run_for(1_000);
+        let count_gateways = |fleet: &Fleet| {
+            fleet.get_instance_view(fleet.get_holder("s0").instance_id).outbound.gateways.len()
+        };
+        assert_eq!(count_gateways(&fleet), 1);
+
+        fleet.silence_nodes(&["g1"]);
+        fleet.report_exit(fleet.get_holder("s0").instance_id);
+        assert_recovers(&mut fleet, 6_000);
+        assert_eq!(count_gateways(&fleet), 0);
+        if should_resume {
+            fleet.silence_nodes(&[]);
+        }
+        fleet.run_for(if should_resume { 2 * TICK_MS } else { 5_000 });
+        assert_eq!(count_gateways(&fleet), 1);
+    }
+}
