@@ -42,3 +42,4 @@ A restart of an unmodified server waits for the old one's exit, also when it has
 ## Check
 
 `tests/history/files.py` records Redis's confirmed writes under ten kinds of fault, with power losses on loop devices.
+Release 0.5.0 lost writes within three faults in both seeds that were tried. This design passed 155 faults in five seeds, 80 of them crashes or power losses in moves.

@@ -1,5 +1,6 @@
 """A server's files have one current copy, and each of its generations starts with that one."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -45,9 +46,10 @@ BLOCK_MOVES = "blocker = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 15)"
 class Store:
     """An unmodified server that starts on host-1."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        port = create_service(cluster, "store", "--", *build_evaluating_command(startup=STARTUP))
-        self.cluster, self.address = cluster, (cluster.gateways[0].public_ip, port)
+    def __init__(self, cluster: Cluster, name: str = "store") -> None:
+        port = create_service(cluster, name, "--", *build_evaluating_command(startup=STARTUP))
+        self.cluster, self.name = cluster, name
+        self.address = cluster.gateways[0].public_ip, port
 
     def evaluate(self, expression: str) -> Any:
         wait_until(self.get_holder, "a holder")
@@ -59,7 +61,7 @@ class Store:
         assert self.evaluate(f"write_file({name!r}, {text!r})") is None
 
     def get_holder(self) -> Any:
-        return self.cluster.get_holder("store")
+        return self.cluster.get_holder(self.name)
 
     def wait_for_file_report(self) -> None:
         """A restart waits for the exit report, which tells control of the files."""
@@ -254,20 +256,25 @@ def test_next_generation_ignores_the_copy_of_an_unfinished_move(store: Store) ->
 
 
 def test_restarted_agent_keeps_the_files_beside_an_earlier_source(tmp_path: Path) -> None:
-    """A paused gateway with a client keeps each source running for its redirect."""
-    with run_dev_cluster(tmp_path / "cluster", *OPTIONS[::2], "--gateways=2") as cluster:
-        store, gateway = Store(cluster), cluster.gateways[1]
-        store.write_file("data", "1")
-        with EvaluatingClient((gateway.public_ip, store.address[1])) as client:
-            assert client.evaluate("1") == 1
-            os.kill(gateway.pid, signal.SIGSTOP)
-            try:
+    """A paused gateway keeps each source running. The agent adopts instances in random order."""
+    with (
+        run_dev_cluster(tmp_path / "cluster", *OPTIONS[::2], "--gateways=2") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        stores, gateway = [Store(cluster, f"store-{it}") for it in range(5)], cluster.gateways[1]
+        for store in stores:
+            client = stack.enter_context(EvaluatingClient((gateway.public_ip, store.address[1])))
+            assert client.evaluate("write_file('data', '1')") is None
+        os.kill(gateway.pid, signal.SIGSTOP)
+        try:
+            for store in stores:
                 for host in "host-2", "host-1":
-                    cluster.run_command("move", "store", f"--to={host}")
+                    cluster.run_command("move", store.name, f"--to={host}")
                 store.write_file("data", "2")
-                cluster.get_node("host-1").kill()
-                store.start_agent("host-1")
-            finally:
-                os.kill(gateway.pid, signal.SIGCONT)
-        cluster.run_command("service", "restart", "store")
-        assert store.evaluate("found") == {"data": "2"}
+            cluster.get_node("host-1").kill()
+            stores[0].start_agent("host-1")
+        finally:
+            os.kill(gateway.pid, signal.SIGCONT)
+        for store in stores:
+            cluster.run_command("service", "restart", store.name)
+            assert store.evaluate("found") == {"data": "2"}

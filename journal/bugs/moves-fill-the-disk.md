@@ -10,6 +10,6 @@
 
 **Rejected or failed.** Removal at the release: the source's copy is the current one if the target never activates. A limit in bytes: it would delete the only copy of a large lost directory.
 
-**Cost.** A completed move leaves no fallback copy.
+**Cost.** A completed move leaves no fallback copy. A source with files that exits before its target has activated delays its exit report by up to 5 s.
 
 **Test.** `test_moves_leave_no_copy_behind`, `oldest_archives_are_removed`.

@@ -15,7 +15,7 @@ use splice_proto::id::{Epoch, InstanceId};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use tracing::Instrument;
 
@@ -27,6 +27,9 @@ use crate::{
     programs::{Program, SelectedProgram},
     wrapped_programs::wait_for_program_exit,
 };
+
+/// How long a source's exit report waits for its target's activation, without which its files stay.
+const FILE_VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state in which a supervisor finds its instance.
 pub(crate) enum Origin {
@@ -87,14 +90,17 @@ impl Supervisor {
             self.host.reporter.send_report(AgentReport::Finished { instance_id: self.instance_id });
         }
         let Self { host, instance_id, mut assignment, log, .. } = self;
-        let (directories, latest) = (host.working_directories.clone(), assignment.borrow().clone());
+        let directories = &host.working_directories;
+        let verdict = assignment.wait_for(|it| !directories.is_verdict_pending(it));
+        drop(timeout(FILE_VERDICT_TIMEOUT, verdict).await);
+        let latest = assignment.borrow().clone();
         directories.report_exit(&latest);
         host.reporter.send_report(AgentReport::Exited { instance_id, reason, cause: Some(cause) });
-        drop(spawn_blocking(move || directories.finish_instance(&latest)).await);
 
         // Until the exit is committed, the directory keeps a restarted agent from a second launch.
         while assignment.changed().await.is_ok() {}
         spawn_blocking(move || {
+            host.working_directories.finish_instance(&latest);
             host.directory.remove_instance(instance_id);
             host.logs.retire_log(log);
         });

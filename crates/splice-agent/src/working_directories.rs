@@ -77,13 +77,14 @@ struct User {
     is_labelled: bool,
     /// A report on its files has been queued since the last change of its view.
     is_reported: bool,
-    /// It keeps the view that it had then, and only waits for its cleanup.
+    /// It only waits for its cleanup.
     has_exited: bool,
 }
 
 enum Update {
     Add { has_started: bool },
     Change,
+    Stop,
     Exit,
 }
 
@@ -118,10 +119,8 @@ impl WorkingDirectories {
     }
 
     /// Records that `instance` has left the view, so that its supervisor stops it.
-    pub fn stop_instance(self: &Arc<Self>, instance: &AgentInstance) {
-        if instance.directive == Directive::Run {
-            self.update_instance(&AgentInstance { directive: Directive::Stop, ..instance.clone() });
-        }
+    pub fn stop_instance(&self, instance: &AgentInstance) {
+        self.queue_update(instance, Update::Stop);
     }
 
     /// Returns the directory of a new instance, once no other instance is in its way.
@@ -167,7 +166,15 @@ impl WorkingDirectories {
         }
     }
 
-    /// Cleans up after [`Self::report_exit`].
+    /// Returns whether `instance` has released its service, and control has yet to say what has
+    /// become of its files.
+    pub fn is_verdict_pending(&self, instance: &AgentInstance) -> bool {
+        instance.directive == Directive::Retire
+            && User::new(instance).is_current()
+            && has_entries(&self.get_path(instance))
+    }
+
+    /// Cleans up after [`Self::report_exit`], once `instance` has left the view.
     pub fn finish_instance(&self, instance: &AgentInstance) {
         let (path, instance_id) = (self.get_path(instance), instance.instance_id);
         self.check_instance(&path, instance_id);
@@ -377,10 +384,15 @@ impl WorkingDirectories {
                     let slot = if has_started { latest.find_slot(&path) } else { Slot::None };
                     all_users.entry(path).or_default().insert(instance_id, User { slot, ..latest });
                 }
-                (Update::Change, Some(user)) if !user.has_exited => {
+                (Update::Change, Some(user)) => {
                     (user.directive, user.files) = (latest.directive, latest.files);
                     (user.is_ready, user.is_reported) = (latest.is_ready, false);
                     user.has_served |= user.is_current();
+                }
+                (Update::Stop, Some(user))
+                    if !user.has_exited && user.directive == Directive::Run =>
+                {
+                    user.directive = Directive::Stop;
                 }
                 (Update::Exit, Some(user)) => user.has_exited = true,
                 _ => {}
