@@ -41,10 +41,10 @@ def cluster() -> Iterator[Cluster]:
 
 def test_server_without_clients_moves(cluster: Cluster) -> None:
     """No event wakes the sidecar between the rounds, whose duration predicts the pause."""
-    create_tcp_service(cluster, "idle", build_evaluating_command(startup=CHANGE_MEMORY))
+    command = build_evaluating_command("--freeze-timeout-ms=800", startup=CHANGE_MEMORY)
+    create_tcp_service(cluster, "idle", command)
     for _ in range(3):
-        move = cluster.run_json("move", "idle", "--freeze-timeout-ms=800")
-        assert move["outcome"] == "completed"
+        assert cluster.run_json("move", "idle")["outcome"] == "completed"
     cluster.run_command("service", "delete", "idle")
 
 

@@ -285,9 +285,8 @@ impl<'a> FileCatalog<'a> {
         let previous = std::mem::replace(&mut *self.examined_identities.lock(), identities);
         // A file that moves may have lost its last name since the previous stop.
         let may_have_had_name = |View { entry, .. }: &View| {
-            let path = self.program.options.normalize_path(entry.path);
             !entry.is_shared()
-                && self.write_log.classify_path(&path) != PathClass::Host
+                && self.program.options.classify_path(entry.path) != PathClass::Host
                 && self.find_content(entry).is_none()
         };
         if has_new_private_mapping
