@@ -1,5 +1,7 @@
 //! Failure detection, fencing and the start of a new generation.
 
+mod recall;
+
 use splice_api::*;
 use splice_map::{Command, SchedulerConfig};
 use splice_proto::id::{Generation, MapVersion};

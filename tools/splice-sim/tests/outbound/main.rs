@@ -194,6 +194,27 @@ fn evacuations_alter_nothing_during_crashes_and_takeovers() {
     run_seeds(Faults::Losses, Evacuations::Repeated);
 }
 
+#[test]
+fn session_counts_against_a_recall_only_once_the_target_has_attached_it() {
+    let run_steps = |world: &mut World| {
+        for _ in 0..100 {
+            world.publish_access();
+            world.run_step();
+        }
+        let mut epochs = [(SERVICE_ID, Default::default())].into();
+        world.gateways.iter().flatten().for_each(|it| it.core.raise_accepted_epochs(&mut epochs));
+        epochs[&SERVICE_ID]
+    };
+    let mut world = World::new(0);
+    world.publish_access();
+    while world.completed_move_count < 3 {
+        (0..10).for_each(|_| world.start_connect());
+        assert_eq!(run_steps(&mut world), world.holder.owner.epoch);
+        world.advance_move();
+    }
+    assert_eq!(run_steps(&mut world), world.holder.owner.epoch);
+}
+
 /// The gateway of three connects is lost in the last turn before a pause.
 #[test]
 fn connect_that_fails_just_before_a_pause_is_repeated() {
