@@ -51,4 +51,16 @@ copies, so SHA-256 would add nothing, and would read every file a second time.
 Agents do not fetch copies from each other. Control instead tries the hosts that have run the service right after the first withheld start. After SIGTERM
 that includes the holder's own host. In a host's shutdown, only another host that has run the program helps.
 
+## A copy without a declaration
+
+The table above rejected the files that the scan finds, because old modules beside new assets are an untried build. That compared them with the wrong
+alternative. For a restart, a replica or a holder that is about to exit, the alternative is no service, no protection or a certain loss. The options were again compared by reading.
+
+| option | result |
+|---|---|
+| Always prefer the kept copy in automatic starts | An operator who repairs a crashing program in place would never see the repair start. |
+| Use the partial copy in every move | A healthy service would risk its state in a move that can be refused. |
+| Copy every file, interpreters too | About 100 MB for Node on each host and for each program, for files that a deployment does not replace. |
+| Copy the other known files, and use them only in starts that cannot be refused | Chosen. Each file that differs is mounted over the failed one, so a deleted file still withholds the start. |
+
 **Tests.** `failed_builds/withheld_starts.rs` in `splice-map`, and `tests/test_failed_programs.py`.

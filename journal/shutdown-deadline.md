@@ -62,7 +62,7 @@ took 1.2 s of one lock all moved with it, which 25 s could not have covered. Wit
 - A service that refuses every move, or control without a quorum, holds a reboot up for 555 s before it is forced.
 - If no other host is available, a shutdown takes 90 s instead of 25 s. A cluster with one host stops at once.
 - With a timeout under 30 s, as in programs of release 0.4.0, a SIGTERM from outside leaves no retry after a hung start, and starts all targets
-  after 2 s. Release 0.4.0 saved a fast program from a hung start, and part of an overload. `--stop-instances` avoids both.
+  after 2 s. Release 0.4.0 saved a fast program from a hung start, and part of an overload. `--stop-instances` avoids both. A spare target has [since returned](bugs/short-deadline-has-no-retry.md) for the hung start.
 - Starts that compete and still wait 30 s before the deadline all begin then, and can make each other miss it.
 - The sidecar's report of its child's exit has no `ExitCause` yet, so control infers that one from its text, as for release 0.4.0.
 

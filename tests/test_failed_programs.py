@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from build_clients import SERVICE_COUNT, SERVICE_SOURCE, Rooms
-from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, REPOSITORY_ROOT, Cluster, run_dev_cluster, wait_until
 from forwarded_server import (
     SYSTEM_PYTHON,
     EvaluatingClient,
@@ -25,7 +25,14 @@ NAMES = [f"room-{index}" for index in range(SERVICE_COUNT)]
 OPTIONS = ["--control-nodes=1", "--set=control.scheduler.min_healthy_ms=600000"]
 
 
-class DeclaredRooms(Rooms):
+class SystemRooms(Rooms):
+    """An unprivileged agent may not reach the interpreter of the tests."""
+
+    def get_command(self) -> list[str]:
+        return [SYSTEM_PYTHON if it == sys.executable else it for it in super().get_command()]
+
+
+class DeclaredRooms(SystemRooms):
     """Declares its directory. A build is a file that no scan finds, and is read for each reply."""
 
     def __init__(self, cluster: Cluster, directory: Path, stack: contextlib.ExitStack) -> None:
@@ -36,9 +43,7 @@ class DeclaredRooms(Rooms):
         wait_until(lambda: self.list_copies("*.json"), "the copy of the program")
 
     def get_command(self) -> list[str]:
-        # An unprivileged agent may not reach the interpreter of the tests.
-        command = [SYSTEM_PYTHON if it == sys.executable else it for it in super().get_command()]
-        return [f"--env=SPLICE_PROGRAM_DIRECTORY={self.script.parent}", *command]
+        return [f"--env=SPLICE_PROGRAM_DIRECTORY={self.script.parent}", *super().get_command()]
 
     def install_build(self, build: str) -> None:
         (self.script.parent / "assets/build").write_text(build)
@@ -47,6 +52,21 @@ class DeclaredRooms(Rooms):
         return list(
             Path(self.cluster.get_node("host-1").data_directory).glob(f"programs/*/{pattern}")
         )
+
+
+class UnkeptRooms(Rooms):
+    """A build also replaces a program file of which agents keep no copy, as an interpreter is."""
+
+    def get_command(self) -> list[str]:
+        return [
+            f"--env=SPLICE_PROGRAM_FILES={self.script.with_name('node')}",
+            *super().get_command(),
+        ]
+
+    def install_build(self, build: str) -> None:
+        super().install_build(build)
+        self.script.with_name("node").write_text(build)
+        self.script.with_name("node").chmod(0o755)
 
 
 @pytest.fixture
@@ -58,14 +78,14 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 @pytest.fixture
 def rooms(cluster: Cluster, tmp_path: Path) -> Iterator[Rooms]:
     with contextlib.ExitStack() as stack:
-        yield Rooms(cluster, tmp_path / "room.py", stack)
+        yield UnkeptRooms(cluster, tmp_path / "room.py", stack)
 
 
 def fail_trial(rooms: Rooms) -> list[str]:
     """Install the build `failed`, and kill its canary. Return the names, the canary's first."""
     cluster = rooms.cluster
     rooms.install_build("failed")
-    cluster.run_command("rollout", "start", "--no-wait")
+    cluster.run_command("rollout", "start", "--no-wait", *[f"--service={it}" for it in NAMES])
     canary = wait_until(
         lambda: next((it for it in cluster.run_json("service", "list") if it["is_on_trial"]), None),
         "the canary",
@@ -82,6 +102,13 @@ def query_new_client(cluster: Cluster, name: str) -> str:
     with socket.create_connection((cluster.gateways[0].public_ip, port), timeout=30) as client:
         client.sendall(b"?")
         return client.recv(100).split()[0].decode()
+
+
+def wait_for_kept_program(cluster: Cluster, host: str) -> None:
+    directory = Path(cluster.get_node(host).data_directory)
+    wait_until(
+        lambda: list(directory.glob("programs/*/*.json")), f"a copy of the program on {host}"
+    )
 
 
 def wait_for_withheld_start(cluster: Cluster, name: str) -> None:
@@ -126,7 +153,7 @@ def test_update_applies_at_once_to_a_withheld_service(rooms: Rooms, tmp_path: Pa
     wait_for_withheld_start(cluster, canary)
     rooms.script = tmp_path / "fixed.py"
     rooms.install_build("fixed")
-    cluster.run_command("service", "update", canary, *rooms.get_command())
+    cluster.run_command("service", "update", canary, *Rooms.get_command(rooms))
     assert query_new_client(cluster, canary) == "fixed"
 
 
@@ -134,7 +161,7 @@ def test_declaring_its_directory_starts_no_failed_program(cluster: Cluster, tmp_
     directory = tmp_path / "program"
     directory.mkdir()
     with contextlib.ExitStack() as stack:
-        canary = fail_trial(Rooms(cluster, directory / "room.py", stack))[0]
+        canary = fail_trial(UnkeptRooms(cluster, directory / "room.py", stack))[0]
         wait_for_withheld_start(cluster, canary)
         variable = f"--set-env=SPLICE_PROGRAM_DIRECTORY={directory}"
         cluster.run_command("service", "update", canary, variable)
@@ -168,6 +195,51 @@ def test_declared_directory_restarts_and_moves_with_its_kept_copy(
 
         cluster.run_command("rollout", "start", "--min-healthy=0")
         assert [query_new_client(cluster, name) for name in NAMES] == ["failed"] * SERVICE_COUNT
+
+
+@pytest.mark.parametrize("failure", ["trial", "start", "untried_start"])
+def test_undeclared_program_restarts_and_moves_with_its_kept_files(failure: str) -> None:
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(run_unprivileged_cluster(*OPTIONS))
+        # Landlock grants a sibling of the agent's directory by its inode, which the copy lacks.
+        rooms = SystemRooms(cluster, cluster.directory / "room.py", stack)
+        wait_for_kept_program(cluster, "host-1")
+        crashed, terminated = NAMES[:2]
+        if failure == "trial":
+            canary, crashed, terminated = fail_trial(rooms)
+            assert query_new_client(cluster, canary) == "first"
+        else:
+            # Every host gets a copy, because a start that has not failed a trial tries no others.
+            for host in cluster.run_json("host", "list")[1:]:
+                cluster.run_command("move", NAMES[2], f"--to={host['name']}")
+                wait_for_kept_program(cluster, host["name"])
+            rooms.script.write_text("raise SystemExit(1)")
+        if failure == "start":
+            assert "halted" in cluster.run_command("rollout", "start", check=False).stderr
+        for name, number in [(crashed, signal.SIGKILL), (terminated, signal.SIGTERM)]:
+            holder = cluster.get_holder(name)
+            os.kill(holder["pid"], number)
+            cluster.wait_for_new_holder(name, holder)
+        assert rooms.query_builds() == ["first"] * (1 if failure == "trial" else 2)
+        assert query_new_client(cluster, crashed) == "first"
+
+
+def test_failed_directory_does_not_start_under_another_entry_script(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with contextlib.ExitStack() as stack:
+        (tmp_path / "program").mkdir()
+        (entry_script := tmp_path / "program/lobby.py").write_text("")
+        rooms = DeclaredRooms(cluster, tmp_path / "program", stack)
+        options = [f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}", "--host=host-1"]
+        options += [f"--env=PYTHONPATH={REPOSITORY_ROOT}/sdk/python/src", *rooms.get_command()]
+        cluster.run_command("service", "create", "lobby", *options, str(entry_script))
+        wait_until(lambda: len(rooms.list_copies("*.json")) == 2, "the manifest of lobby")
+        fail_trial(rooms)
+        holder = cluster.get_holder("lobby")
+        os.kill(holder["pid"], signal.SIGKILL)
+        cluster.wait_for_new_holder("lobby", holder)
+        assert query_new_client(cluster, "lobby") == "first"
 
 
 @pytest.mark.parametrize("changed_file", ["copy", "external"])

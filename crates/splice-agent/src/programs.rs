@@ -1,5 +1,6 @@
 //! Identifies the program of a command by the content of its files, which is equal on every host.
 
+mod file_copies;
 mod libraries;
 mod mount;
 mod selection;
@@ -21,7 +22,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
-use splice_api::AgentInstance;
+use splice_api::{AgentInstance, PROGRAM_DIRECTORY_VARIABLE};
 
 use self::{
     libraries::{Import, ImportRules, list_libraries, read_imports},
@@ -35,8 +36,6 @@ pub(crate) use self::{
 
 /// Lists further files of a service's program, separated by colons.
 const PROGRAM_FILES_VARIABLE: &str = "SPLICE_PROGRAM_FILES";
-/// Names the directory that holds a service's whole program, and none of its data.
-const PROGRAM_DIRECTORY_VARIABLE: &str = "SPLICE_PROGRAM_DIRECTORY";
 /// Interpreters run such files without execute permission. Other arguments may name changing data.
 const SCRIPT_EXTENSIONS: [&str; 19] = [
     "cjs", "cts", "dll", "exs", "jar", "js", "lua", "mjs", "mts", "pck", "php", "pl", "py", "pyc",
@@ -98,7 +97,8 @@ pub(crate) struct ProgramDigests {
 impl ProgramDigests {
     /// Reads the program that the command of `assignment` would run.
     ///
-    /// Release 0.4.0 covered more files, and its digest holds until one of those changes.
+    /// Release 0.4.0 covered more files, and release 0.5.0 did not separate a declared directory.
+    /// Their digests hold until a file changes.
     pub fn scan_program(&self, assignment: &AgentInstance) -> Result<Program> {
         let programs = list_program_files(assignment);
         let list_files = |rules| {
@@ -117,17 +117,21 @@ impl ProgramDigests {
         };
         let tree = (declared_path.as_ref().map(read_tree).transpose())
             .with_context(|| format!("cannot use {PROGRAM_DIRECTORY_VARIABLE}"))?;
-        let tree_checksum = tree.as_ref().map_or(0, |tree| tree.checksum);
         let mut digest = self.hash_files(&files).max(1);
-        // Declaring the directory of a failed program does not make it another program.
-        if !assignment.failed_program_digests.contains(&digest) {
-            digest = digest.wrapping_add(tree_checksum).max(1);
-        }
         let is_known = |digest| {
-            assignment.program_digest == Some(digest)
+            [assignment.program_digest, assignment.running_program_digest].contains(&Some(digest))
                 || assignment.failed_program_digests.contains(&digest)
         };
-        if ![0, digest].into_iter().any(is_known) && tree.is_none() {
+        // Declaring the directory of a failed program does not make it another program.
+        if let Some(tree) = &tree
+            && !assignment.failed_program_digests.contains(&digest)
+        {
+            digest = digest.wrapping_add(tree.checksum).max(1);
+            if !is_known(digest) {
+                digest = compute_directory_digest(tree, digest, assignment);
+            }
+        }
+        if assignment.program_digest != Some(0) && !is_known(digest) && tree.is_none() {
             let earlier_digest = self.hash_files(&list_files(ImportRules::Release0_4));
             digest = if is_known(earlier_digest) { earlier_digest } else { digest };
         }
@@ -173,6 +177,22 @@ impl ProgramDigests {
         }
         summary.clone()
     }
+}
+
+/// Returns a digest whose upper half depends only on `tree`. A directory that has failed under another
+/// command gets the digest of that failure, unless the service already runs it.
+fn compute_directory_digest(tree: &Tree, program_checksum: u64, assignment: &AgentInstance) -> u64 {
+    let fold_checksum = |checksum: u64| u64::from(crc32fast::hash(&checksum.to_le_bytes()));
+    let upper_half = fold_checksum(tree.checksum).max(1);
+    let digest = upper_half << 32 | fold_checksum(program_checksum);
+    let has_same_tree = |other: &u64| other >> 32 == upper_half;
+    let failed_digests = &assignment.failed_program_digests;
+    if failed_digests.contains(&digest)
+        || assignment.running_program_digest.iter().any(has_same_tree)
+    {
+        return digest;
+    }
+    failed_digests.iter().copied().find(has_same_tree).unwrap_or(digest)
 }
 
 fn get_declared_directory(assignment: &AgentInstance) -> Option<PathBuf> {

@@ -35,7 +35,7 @@ impl Sandbox {
     /// Fails if the kernel does not enforce Landlock.
     pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
         let mut sandbox = Self { protected_paths, filter: None };
-        sandbox.resolve_paths()?.build_ruleset(&[], Vec::new(), None)?;
+        sandbox.resolve_paths()?.build_ruleset(&[], Vec::new(), &[])?;
         let is_enforced = |access: AccessFs| {
             let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
             ruleset.handle_access(access).is_ok()
@@ -74,7 +74,7 @@ impl Sandbox {
         &self,
         own_paths: &[&PathBuf],
         own_directories: Vec<OwnedFd>,
-        readable_directory: Option<&Path>,
+        readable_paths: &[&Path],
     ) -> Result<OwnedFd> {
         // Listing stays allowed, or no instance could list `/`.
         let access: BitFlags<_> = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile;
@@ -91,7 +91,7 @@ impl Sandbox {
         for descriptor in own_directories {
             ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
         }
-        if let Some(path) = readable_directory {
+        for path in readable_paths {
             ruleset = ruleset.add_rule(PathBeneath::new(PathFd::new(path)?, AccessFs::ReadFile))?;
         }
         Option::from(ruleset).context(

@@ -12,6 +12,9 @@ use splice_proto::{
 
 use crate::{AgentOrigin, ListenUrl};
 
+/// Names the directory that holds a service's whole program, and none of its data.
+pub const PROGRAM_DIRECTORY_VARIABLE: &str = "SPLICE_PROGRAM_DIRECTORY";
+
 /// The longest time between two events of a healthy stream.
 pub const WATCH_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -199,10 +202,14 @@ pub struct AgentInstance {
     /// `AgentReport::ProgramDiffers`, and waits until this or `directive` changes.
     #[serde(default)]
     pub program_digest: Option<u64>,
+    /// The service's program, until the instance is ready. The agent reports this digest for the same
+    /// files, even if an earlier release has computed it by other rules.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub running_program_digest: Option<u64>,
     /// It has retired, but a gateway with clients still needs its redirect, so the agent lets it run.
     #[serde(default)]
     pub is_redirect_extended: bool,
-    /// Control would not let it start with these. If the host's files have one of them, the agent
+    /// These have failed a trial or a start. If the host's files have one of them, the agent
     /// may start its copy of the program of `program_digest`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_program_digests: Vec<u64>,

@@ -291,6 +291,8 @@ impl RouteMap {
     ) -> AgentInstance {
         let Revision { command, environment, working_directory } =
             service.get_revision(instance.build.revision_index);
+        // It stands for the first instance of a takeover, which starts the program.
+        let is_probe = service.recovery.probe_id == Some(instance.id());
         AgentInstance {
             instance_id: instance.id(),
             service_id: service.id(),
@@ -302,7 +304,9 @@ impl RouteMap {
             directive: instance.directive,
             pid: instance.pid,
             program_digest: Some(instance.build.program_digest)
-                .filter(|_| !service.is_image_target(instance)),
+                .filter(|_| is_probe || !service.is_image_target(instance)),
+            running_program_digest: Some(service.revisions.running.program_digest)
+                .filter(|_| instance.pid.is_none()),
             is_redirect_extended: instance.is_redirect_extended,
             failed_program_digests: service.list_forbidden_programs(instance, &self.cluster),
             is_suspected: service.list_suspects(&self.cluster).contains(&Some(instance.id())),

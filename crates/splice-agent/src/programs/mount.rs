@@ -21,8 +21,8 @@ use crate::syscalls::{enter_program_mount, unshare_namespaces};
 
 /// Everything that the child needs, because it cannot allocate before its `exec`.
 pub(crate) struct ProgramMount {
-    source: CString,
-    target: CString,
+    /// Pairs of a source and its target.
+    paths: Vec<(CString, CString)>,
     working_directory: CString,
     flags: MountFlags,
     user_map: String,
@@ -38,9 +38,10 @@ impl KeptProgram {
         let mut flags =
             MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
         flags.set(MountFlags::NOEXEC, locked_flags.contains(StatVfsMountFlags::NOEXEC));
+        let paths = (self.mounts.iter())
+            .map(|(source, target)| Ok((convert_path(source)?, convert_path(target)?)));
         let mount = ProgramMount {
-            source: convert_path(&self.copy_path)?,
-            target: convert_path(&self.mount_point)?,
+            paths: paths.collect::<io::Result<_>>()?,
             working_directory: convert_path(working_directory)?,
             flags,
             user_map: format!("{0} {0} 1", geteuid().as_raw()),
@@ -72,8 +73,10 @@ impl ProgramMount {
             write_file(c"/proc/self/gid_map", &self.group_map)?;
         }
         mount_change(c"/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-        mount_bind(&*self.source, &*self.target)?;
-        mount_remount(&*self.target, self.flags, c"")?;
+        for (source, target) in &self.paths {
+            mount_bind(&**source, &**target)?;
+            mount_remount(&**target, self.flags, c"")?;
+        }
         // The current directory may be below the mount point, and so still be the original's.
         Ok(chdir(&*self.working_directory)?)
     }

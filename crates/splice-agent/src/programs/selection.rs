@@ -1,5 +1,7 @@
 //! Chooses between the installed program and a kept one.
 
+use std::{io, path::Path};
+
 use anyhow::{Result, ensure};
 use splice_api::AgentInstance;
 
@@ -16,16 +18,19 @@ pub(crate) enum SelectedProgram {
 impl Host {
     pub fn select_program(&self, assignment: &AgentInstance) -> Result<SelectedProgram> {
         let installed = self.programs.scan_program(assignment)?;
-        let (Some(tree), Some(expected_digest)) = (&installed.tree, assignment.program_digest)
-        else {
+        let Some(expected_digest) = assignment.program_digest else {
             return Ok(SelectedProgram::Installed(installed));
         };
-        ensure!(
-            !self.launcher.overlaps_protected_path(&tree.root)?,
-            "cannot use {PROGRAM_DIRECTORY_VARIABLE}: {:?} overlaps the agent's files",
-            tree.root
-        );
-        if assignment.failed_program_digests.contains(&installed.digest) {
+        if let Some(tree) = &installed.tree {
+            ensure!(
+                !self.launcher.overlaps_protected_path(&tree.root)?,
+                "cannot use {PROGRAM_DIRECTORY_VARIABLE}: {:?} overlaps the agent's files",
+                tree.root
+            );
+        }
+        if assignment.failed_program_digests.contains(&installed.digest)
+            && installed.digest != expected_digest
+        {
             let find_program = || {
                 ensure!(!needs_namespaces(assignment), "a forwarded server has its own mounts");
                 let store = &self.program_store;
@@ -48,7 +53,12 @@ impl Host {
         let instance_path = self.directory.instance_path(assignment.instance_id);
         let result = match program {
             SelectedProgram::Installed(_) if needs_namespaces(assignment) => Ok(()),
-            SelectedProgram::Installed(it) => store.add_program(&instance_path, it, &self.programs),
+            SelectedProgram::Installed(it) => {
+                let is_protected = |path: &Path| {
+                    self.launcher.overlaps_protected_path(path).map_err(io::Error::other)
+                };
+                store.add_program(&instance_path, it, &self.programs, is_protected)
+            }
             SelectedProgram::Kept(kept) => {
                 tracing::warn!(service, "the installed program has failed, so its kept copy runs");
                 store.retain_program(&instance_path, kept)

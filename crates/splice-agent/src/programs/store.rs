@@ -1,8 +1,9 @@
-//! Keeps a copy of each declared program directory, which starts in place of a failed program.
+//! Keeps a copy of each program, which starts in place of a failed program.
 //!
-//! `CHECKSUM/files` is the copy. Beside it, a manifest for each program in it lists that program's
-//! files outside the directory. A copy starts only if it and those are unchanged. Every start
-//! verifies that, so nothing here is synced. See `journal/failed-programs.md`.
+//! `CHECKSUM/files` is the copy of a declared directory, or else of the program's known files. Beside
+//! it, a manifest for each program in it lists that program's other files. A copy starts only if it
+//! and those are unchanged. Every start verifies that, so nothing here is synced. See
+//! `journal/failed-programs.md`.
 
 use std::{
     collections::HashSet,
@@ -17,7 +18,11 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Program, ProgramDigests, tree::Tree};
+use super::{
+    Program, ProgramDigests, ProgramFile,
+    file_copies::{copy_files, list_copy_paths},
+    tree::Tree,
+};
 use crate::{
     archived_directories::remove_tree,
     directory::{DataDirectory, create_private_directory, load_json},
@@ -36,13 +41,17 @@ const MIN_UNUSED_AGE: Duration = Duration::from_secs(60);
 struct Manifest {
     external_paths: Vec<PathBuf>,
     external_digest: u64,
+    /// The originals of the copies, if no directory is declared.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    copied_paths: Vec<PathBuf>,
 }
 
-/// A verified copy, and the directory that it must hide.
+/// A verified copy, and the originals that it must hide.
 #[derive(Clone)]
 pub(crate) struct KeptProgram {
     pub copy_path: PathBuf,
-    pub mount_point: PathBuf,
+    /// Pairs of a source at or below `copy_path`, and its mount point.
+    pub mounts: Vec<(PathBuf, PathBuf)>,
     checksum: u64,
 }
 
@@ -59,27 +68,38 @@ impl ProgramStore {
         Self { directory, pending_manifests: Mutex::default(), write_lock: Mutex::default() }
     }
 
-    /// Returns the copy of the program of `digest`, whose directory `installed` has overwritten.
+    /// Returns the copy of the program of `digest`, whose files `installed` has overwritten.
     pub fn find_program(
         &self,
         installed: &Program,
         digest: u64,
         digests: &ProgramDigests,
     ) -> Result<KeptProgram> {
-        let mount_point = installed.tree.as_ref().context("no directory is declared")?.root.clone();
         let manifest_name = format_manifest_name(installed, digest);
         let (checksum, manifest): (_, Manifest) = (self.list_copies().into_iter())
             .find_map(|it| Some((it, load_json(&self.get_path(it).join(&manifest_name))?)))
             .context("this host has no copy")?;
         ensure!(
             digests.hash_paths(&manifest.external_paths)? == manifest.external_digest,
-            "a program file outside the directory has changed too"
+            "a program file that has no copy has changed too"
         );
         self.mark_used(checksum)?;
         let copy_path = self.get_path(checksum).join(FILES_DIRECTORY_NAME);
-        let copy = Tree::read_directory(copy_path, digests)?;
-        ensure!(copy.checksum == checksum, "the copy {:?} is damaged", copy.root);
-        Ok(KeptProgram { copy_path: copy.root, mount_point, checksum })
+        let file_count = installed.tree.is_none().then_some(manifest.copied_paths.len());
+        let is_intact = hash_copy(&copy_path, file_count, digests)? == checksum;
+        ensure!(is_intact, "the copy {copy_path:?} is damaged");
+        let mut mounts = Vec::new();
+        mounts.extend(installed.tree.as_ref().map(|tree| (copy_path.clone(), tree.root.clone())));
+        let sources = list_copy_paths(&copy_path, manifest.copied_paths.len());
+        for (source, path) in sources.into_iter().zip(&manifest.copied_paths) {
+            let target =
+                path.canonicalize().with_context(|| format!("cannot mount on {path:?}"))?;
+            let hash_file = |path: &PathBuf| digests.hash_paths(std::slice::from_ref(path));
+            if hash_file(&source)? != hash_file(&target)? {
+                mounts.push((source, target));
+            }
+        }
+        Ok(KeptProgram { copy_path, mounts, checksum })
     }
 
     /// Keeps `kept` for as long as `instance_path` exists.
@@ -87,24 +107,38 @@ impl ProgramStore {
         Ok(write_reference(instance_path, kept.checksum)?)
     }
 
-    /// Copies the directory of `program`, and keeps it for as long as `instance_path` exists.
+    /// Copies `program`, and keeps it for as long as `instance_path` exists.
     pub fn add_program(
         &self,
         instance_path: &Path,
         program: &Program,
         digests: &ProgramDigests,
+        is_protected: impl Fn(&Path) -> io::Result<bool>,
     ) -> Result<()> {
-        let Some(tree) = &program.tree else { return Ok(()) };
-        write_reference(instance_path, tree.checksum)?;
-        let path = self.get_path(tree.checksum).join(format_manifest_name(program, program.digest));
+        let (checksum, copied_files, external_files) = match &program.tree {
+            Some(tree) => (tree.checksum, Vec::new(), program.list_external_files()),
+            None => match program.partition_files() {
+                (copied, _) if copied.is_empty() => return Ok(()),
+                (copied, external) => (digests.hash_files(&copied), copied, external),
+            },
+        };
+        write_reference(instance_path, checksum)?;
+        let path = self.get_path(checksum).join(format_manifest_name(program, program.digest));
         if !self.pending_manifests.lock().insert(path.clone()) {
             return Ok(());
         }
-        let result = self.write_copy(tree, digests).and_then(|()| {
-            let external_files = program.list_external_files();
-            let external_digest = digests.hash_files(&external_files);
-            let external_paths = external_files.into_iter().map(|(path, _)| path).collect();
-            let manifest = serde_json::to_string(&Manifest { external_paths, external_digest })?;
+        let file_count = program.tree.is_none().then_some(copied_files.len());
+        let copy_program = |directory: &Path| match &program.tree {
+            Some(tree) => tree.copy_entries(directory),
+            None => copy_files(&copied_files, directory, is_protected),
+        };
+        let result = self.write_copy(checksum, file_count, digests, copy_program).and_then(|()| {
+            let list_paths = |files: &[ProgramFile]| files.iter().map(|it| it.0.clone()).collect();
+            let manifest = serde_json::to_string(&Manifest {
+                external_paths: list_paths(&external_files),
+                external_digest: digests.hash_files(&external_files),
+                copied_paths: list_paths(&copied_files),
+            })?;
             match fs::read_to_string(&path).is_ok_and(|stored| stored == manifest) {
                 true => Ok(()),
                 false => Ok(splice_identity::write_private_file(&path, manifest)?),
@@ -114,22 +148,28 @@ impl ProgramStore {
         result
     }
 
-    fn write_copy(&self, tree: &Tree, digests: &ProgramDigests) -> Result<()> {
+    fn write_copy(
+        &self,
+        checksum: u64,
+        file_count: Option<usize>,
+        digests: &ProgramDigests,
+        copy_program: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<()> {
         let _guard = self.write_lock.lock();
-        let path = self.get_path(tree.checksum);
+        let path = self.get_path(checksum);
         let is_intact = |directory: &Path| {
-            Tree::read_directory(directory.join(FILES_DIRECTORY_NAME), digests)
-                .is_ok_and(|copy| copy.checksum == tree.checksum)
+            hash_copy(&directory.join(FILES_DIRECTORY_NAME), file_count, digests)
+                .is_ok_and(|it| it == checksum)
         };
         if is_intact(&path) {
-            return Ok(self.mark_used(tree.checksum)?);
+            return Ok(self.mark_used(checksum)?);
         }
         self.remove_unused_copies()?;
         let staging = self.directory.get_programs_path().join(STAGING_DIRECTORY_NAME);
         let _ = remove_tree(&staging);
         create_private_directory(&staging)?;
         let copy = || {
-            tree.copy_entries(&staging.join(FILES_DIRECTORY_NAME))?;
+            copy_program(&staging.join(FILES_DIRECTORY_NAME))?;
             ensure!(is_intact(&staging), "it has changed during the copy");
             let _ = remove_tree(&path);
             Ok(fs::rename(&staging, &path)?)
@@ -171,6 +211,14 @@ impl ProgramStore {
     fn get_path(&self, checksum: u64) -> PathBuf {
         self.directory.get_programs_path().join(format!("{checksum:016x}"))
     }
+}
+
+/// Returns the checksum of the copy at `path`, which is that of a directory without `file_count`.
+fn hash_copy(path: &Path, file_count: Option<usize>, digests: &ProgramDigests) -> Result<u64> {
+    Ok(match file_count {
+        Some(count) => digests.hash_paths(&list_copy_paths(path, count))?,
+        None => Tree::read_directory(path.to_owned(), digests)?.checksum,
+    })
 }
 
 /// Services whose commands name the same files share a manifest, whatever their other arguments.

@@ -65,6 +65,7 @@ fn compute_digest_in(
         directive: Directive::Run,
         pid: None,
         program_digest,
+        running_program_digest: None,
         is_redirect_extended: false,
         is_suspected: false,
         files: None,

@@ -76,7 +76,7 @@ impl Tree {
     }
 }
 
-fn copy_file(source: &Path, target: &Path, metadata: &Metadata) -> io::Result<()> {
+pub(super) fn copy_file(source: &Path, target: &Path, metadata: &Metadata) -> io::Result<()> {
     // An instance may have replaced a part of the path by a link to a file of the agent.
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let input = File::from(openat2(CWD, source, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?);

@@ -64,7 +64,7 @@ pub enum RecoveryStep {
     RecordFinish { service_id: ServiceId, generation: Generation },
     /// Exempts the key that has restored a backup from the wait for revocations.
     AdmitRestoringKey { key_id: String },
-    /// Starts a second target on `host`, beside that of `epoch`. Only release 0.4.0 decides this.
+    /// Starts a second target on `host`, beside that of `epoch`.
     LaunchSpareTarget { service_id: ServiceId, epoch: Epoch, host: String },
     /// Abandons the target of `epoch` without counting that as a failed start on its host.
     WithdrawTarget { service_id: ServiceId, epoch: Epoch, reason: String },

@@ -144,6 +144,17 @@ impl RouteMap {
             self.roll_back_halted_rollout(id);
             self.cluster.finish_unwatched_operation(id);
         }
+        if std::mem::take(&mut self.cluster.program_failures.has_new_entry) {
+            self.release_failed_replicas();
+        }
+    }
+
+    /// Reconciles each service whose replica runs a program that has just failed for any service.
+    fn release_failed_replicas(&mut self) {
+        let services = self.services.values().filter(|it| it.has_failed_replica(&self.cluster));
+        for service_id in services.map(|it| it.id()).collect::<Vec<_>>() {
+            self.update_service(service_id, |_, _| {});
+        }
     }
 
     fn update_holder(

@@ -96,6 +96,7 @@ pub(super) fn plan_admissions(
     admission.admit_moves(max_blocked_count, None);
     plan_evacuated_replicas(observation, &mut admission.capacity, admission.decisions);
     if should_scan {
+        admission.capacity.plan_spare_targets(admission.decisions);
         observation.end_redirects_for_memory(admission.decisions);
         let admitted: FxHashSet<_> = admission.iter_admitted().map(MoveRecord::id).collect();
         admission.scan_queued_moves(&admitted);

@@ -421,6 +421,13 @@ fn find_blocker<'a>(
     if service.is_retaining_source_queried() {
         return None;
     }
+    if service.needs_program_probe(&observation.map.cluster) {
+        return Some(format!(
+            "the silent instance on host {} to return, or a host on which its program starts: a \
+             failed program may have overwritten it",
+            suspect.host
+        ));
+    }
     let replacement = match service.has_agent() {
         true => "a live, uncordoned host with capacity and no quarantine",
         false => "an instance to join",

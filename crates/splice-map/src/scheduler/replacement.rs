@@ -28,7 +28,7 @@ impl<'a> ReplacementCapacity<'a> {
     pub fn new(observation: Observation<'a>) -> Self {
         let map = observation.map;
         let mut pools = FxHashMap::<_, PoolCapacity>::default();
-        for (name, host) in observation.iter_healthy_hosts() {
+        for (name, host) in observation.iter_replacement_hosts() {
             let max_count = host.registration.max_instances.unwrap_or(u32::MAX);
             let pool = pools.entry(host.registration.pool).or_default();
             pool.instance_count +=
@@ -77,6 +77,13 @@ impl<'a> ReplacementCapacity<'a> {
 impl<'a> Observation<'a> {
     pub fn iter_healthy_hosts(self) -> impl Iterator<Item = (&'a String, &'a HostRecord)> {
         self.map.cluster.hosts.iter().filter(move |(name, _)| self.is_host_healthy(name))
+    }
+
+    /// Iterates over the healthy hosts that are not stopping their instances.
+    pub fn iter_replacement_hosts(self) -> impl Iterator<Item = (&'a String, &'a HostRecord)> {
+        self.iter_healthy_hosts().filter(move |(name, _)| {
+            self.get_host_load(name).is_none_or(|load| !load.is_stopping_instances)
+        })
     }
 
     /// Returns whether a start on the host is likely to succeed.

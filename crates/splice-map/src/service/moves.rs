@@ -435,10 +435,11 @@ impl ServiceRecord {
             let build = self.plan_target_build(&record);
             let subjects = self.list_trial_subjects(&record, build);
             let has_failed_to_start = !self.recovery.start_failure_hosts.is_empty();
-            if cluster.record_abort(&record.status, &subjects, has_failed_to_start)
-                && build.revision_index != self.revisions.running.revision_index
-            {
-                self.revisions.mark_failed(build.revision_index, cluster);
+            if cluster.record_abort(&record.status, &subjects, has_failed_to_start) {
+                self.fail_aborted_canary(&subjects, build, cluster);
+                if build.revision_index != self.revisions.running.revision_index {
+                    self.revisions.mark_failed(build.revision_index, cluster);
+                }
             }
         }
         let status = record.status;

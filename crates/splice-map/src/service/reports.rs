@@ -304,7 +304,13 @@ impl ServiceRecord {
             InstanceRole::Replica => _ = self.fail_replica(reason, cluster),
             InstanceRole::NextReplica => _ = self.fail_next_replica(&reason, cluster),
             InstanceRole::Candidate | InstanceRole::Probe | InstanceRole::SpareTarget => {
-                self.abandon_target(instance.first_placement.epoch, reason, cluster);
+                let epoch = instance.first_placement.epoch;
+                let is_starting =
+                    |it: &super::InstanceRecord| it.id() == instance_id && it.pid.is_none();
+                if cluster.is_version_6() && self.get_successor().is_some_and(is_starting) {
+                    self.record_unstartable_program();
+                }
+                self.abandon_target(epoch, reason, cluster);
             }
             InstanceRole::Retiring => {}
         }

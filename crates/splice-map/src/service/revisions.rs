@@ -55,6 +55,12 @@ pub(crate) struct Revisions {
     /// The operation that has counted the holder as a lost target. A takeover adds the state to that.
     #[serde(with = "As::<Since6>")]
     pub charged_operation_id: Option<OperationId>,
+    /// The program of the last failed start, unless that was the running one.
+    #[serde(with = "As::<Since6>")]
+    pub unstartable_digest: Option<u64>,
+    /// A probe has started the running revision since the holder went missing.
+    #[serde(with = "As::<Since6>")]
+    pub has_probe_started: bool,
 }
 
 /// A change of the running revision, which a rollback reverses.

@@ -1,5 +1,4 @@
-//! Applies `RecoveryStep::LaunchSpareTarget`, which only a leader of release 0.4.0 decides. Its logs
-//! must replay, and it may lead during an upgrade.
+//! Applies `RecoveryStep::LaunchSpareTarget`, for a terminating holder whose target may be hung.
 //!
 //! The *spare target* is a second instance that belongs to no attempt. If it is ready first, or the
 //! target fails, it becomes the target of the next attempt. Otherwise it stops without a grant.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{MoveMode, MoveOutcome, OperationId};
 
+use self::failed_programs::blame_program;
 use super::{Build, Deployment, MoveGoal, MoveRecord, ServiceRecord, revisions::UNKNOWN_PROGRAM};
 use crate::{Since4, state::Cluster};
 
@@ -163,7 +164,7 @@ impl ServiceRecord {
             trial.has_passed = true;
             cluster.record_progress(trial.operation_id, &trial.subjects);
             if trial.operation_id.is_some_and(|id| !cluster.is_halted(id)) {
-                cluster.failed_programs.remove(&self.revisions.running.program_digest);
+                cluster.clear_program_failure(self.revisions.running.program_digest);
             }
         }
     }
@@ -171,11 +172,8 @@ impl ServiceRecord {
     /// Halts the trial's operation for a fault of the build itself. The holder keeps the service,
     /// and may still pass the trial.
     pub fn fail_trial(&mut self, reason: &str, cluster: &mut Cluster) {
-        // With a new revision, the program may not be at fault.
-        if let Some([TrialSubject::Program { digest }, ..]) =
-            self.trial.as_ref().map(|trial| &trial.subjects[..])
-        {
-            cluster.record_failed_program(*digest);
+        if let Some(trial) = &self.trial {
+            blame_program(&trial.subjects, trial.previous, cluster);
         }
         self.halt_trial_operation(reason, cluster);
     }

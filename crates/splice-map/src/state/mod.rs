@@ -9,6 +9,7 @@ mod host_health;
 mod keys;
 mod losses;
 mod operations;
+mod program_failures;
 mod safeguards;
 
 use std::{
@@ -122,6 +123,8 @@ pub(crate) struct Cluster {
     pub node_tokens: crate::node_tokens::NodeTokens,
     #[serde(with = "As::<crate::Since5>")]
     pub flows: crate::flows::Flows,
+    #[serde(with = "As::<crate::Since6>")]
+    pub program_failures: program_failures::ProgramFailures,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

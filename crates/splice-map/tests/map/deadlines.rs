@@ -83,6 +83,41 @@ fn hung_target_is_replaced_in_time() {
 }
 
 #[test]
+fn hung_target_gets_a_spare_if_the_deadline_precedes_its_timeout() {
+    for (host_count, service_count, start_ms) in
+        [(3, 1, 0), (2, 1, 1_000), (3, 1, 9_000), (3, 8, 0)]
+    {
+        for remaining_ms in [25_000, 31_000] {
+            let mut fleet = Fleet::with_slow_holders(host_count, service_count, start_ms);
+            for holder in fleet.list_holders(|_| true) {
+                fleet.report(
+                    holder.instance_id,
+                    InstanceReport::TerminationStarted { remaining_ms },
+                );
+            }
+            fleet.tick();
+            let host = fleet.get_service("s0").target.unwrap().host;
+            let hung_ids = fleet.list_starting_ids(Some(&host));
+            fleet.run_with_hung_targets(remaining_ms - 1_000, &hung_ids, start_ms);
+            assert_eq!(fleet.count_holders_on("h0"), 0, "{host_count} {start_ms} {remaining_ms}");
+        }
+    }
+}
+
+#[test]
+fn target_gets_no_spare_while_it_is_on_schedule_or_competes_with_others() {
+    for (host_count, service_count, start_ms) in [(3, 1, 17_000), (2, 8, 0)] {
+        let mut fleet = Fleet::with_slow_holders(host_count, service_count, start_ms);
+        for holder in fleet.list_holders(|_| true) {
+            let report = InstanceReport::TerminationStarted { remaining_ms: 25_000 };
+            fleet.report(holder.instance_id, report);
+        }
+        fleet.tick_for(19_000);
+        assert_eq!(fleet.list_starting_ids(None).len(), service_count);
+    }
+}
+
+#[test]
 fn holder_avoids_the_host_on_which_another_move_hung() {
     for trigger in TRIGGERS {
         let mut fleet = Fleet::with_service();

@@ -118,15 +118,17 @@ impl ServiceRecord {
     /// Gives up a replica whose program differs from the holder's, and is known to fail.
     fn drop_incompatible_replica(&mut self, cluster: &Cluster) -> Option<()> {
         let digest = self.get_replica()?.build.program_digest;
-        if self.replication.incompatible_digest? != digest
-            || digest == self.revisions.running.program_digest
-        {
-            return None;
-        }
+        let is_incompatible = self.replication.incompatible_digest == Some(digest)
+            && digest != self.revisions.running.program_digest;
+        let reason = match is_incompatible {
+            true => "its program has failed to restore the state",
+            false => {
+                self.has_failed_replica(cluster).then_some("its program has failed a trial")?
+            }
+        };
         match self.replication.is_in_sync() {
             true => self.release_replica(cluster),
-            false => self
-                .fail_replica("its program has failed to restore the state".to_owned(), cluster)?,
+            false => self.fail_replica(reason.to_owned(), cluster)?,
         }
         Some(())
     }

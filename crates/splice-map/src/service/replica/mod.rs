@@ -36,7 +36,7 @@ pub(crate) struct Replication {
     exited_at_ms: Option<u64>,
     /// The digest of a replaced program that could not restore this service's state.
     #[serde(with = "As::<Since4>")]
-    incompatible_digest: Option<u64>,
+    pub incompatible_digest: Option<u64>,
     /// When the holder was last killed, and the length of the series that this kill ended.
     #[serde(with = "As::<Since4>")]
     kill_series: (u64, u32),

@@ -4,13 +4,18 @@
 //! start that can be refused is refused. The others are *withheld*: they are repeated on one host
 //! after another, until one has other files.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use splice_api::{Directive, OperationId};
+use splice_api::{Directive, OperationId, PROGRAM_DIRECTORY_VARIABLE};
 use splice_proto::id::{Epoch, InstanceId};
 
 use super::{Trial, TrialSubject};
 use crate::{
-    service::{Build, InstanceRecord, InstanceRole, MoveGoal, MoveRecord, Recovery, ServiceRecord},
+    service::{
+        Build, InstanceRecord, InstanceRole, MoveGoal, MoveRecord, RESTART_REASON, Recovery,
+        ServiceRecord, revisions::UNKNOWN_PROGRAM,
+    },
     state::Cluster,
 };
 
@@ -37,6 +42,19 @@ impl WithheldStart {
     }
 }
 
+/// Records the failure of the program among `subjects`, which were to replace `previous`.
+pub(super) fn blame_program(subjects: &[TrialSubject], previous: Build, cluster: &mut Cluster) {
+    for (index, subject) in subjects.iter().enumerate() {
+        if let TrialSubject::Program { digest } = *subject {
+            cluster.record_program_failure(digest, previous.program_digest);
+            // It follows a new revision, with which the program may not be at fault.
+            if index == 0 {
+                cluster.record_failed_program(digest);
+            }
+        }
+    }
+}
+
 impl ServiceRecord {
     /// Returns whether `instance` must not start with the program of `digest`.
     pub fn is_program_forbidden(
@@ -45,21 +63,99 @@ impl ServiceRecord {
         digest: u64,
         cluster: &Cluster,
     ) -> bool {
-        // A new service has no other program.
         self.is_failed_replacement(digest, cluster)
-            && self.holder_epoch != Epoch(0)
+            && (cluster.failed_programs.contains(&digest) || self.has_running_revision(instance))
+            && self.must_keep_program(instance)
+    }
+
+    /// Returns whether `instance` would run the running build, if its host had that.
+    fn has_running_revision(&self, instance: &InstanceRecord) -> bool {
+        let running = self.revisions.running;
+        instance.build.revision_index == running.revision_index
+            && running.program_digest != UNKNOWN_PROGRAM
+    }
+
+    /// Returns whether no rollout deploys a program with `instance`.
+    fn must_keep_program(&self, instance: &InstanceRecord) -> bool {
+        // A new service has no other program.
+        self.holder_epoch != Epoch(0)
             && (matches!(self.get_role(instance), InstanceRole::Replica | InstanceRole::Probe)
                 || self.find_rollout(instance.build).is_none())
     }
 
-    /// Returns the programs with which `instance` must not start, if it has not started yet.
+    /// Returns the programs in whose place the agent starts `instance` with its kept copy.
+    ///
+    /// Without a declared directory, the copy may lack files that the program opens by computed
+    /// names. That is worth the risk only for a start that cannot be refused.
     pub fn list_forbidden_programs(
         &self,
         instance: &InstanceRecord,
         cluster: &Cluster,
     ) -> Vec<u64> {
-        let digests = cluster.failed_programs.iter().copied().filter(|_| instance.pid.is_none());
-        digests.filter(|&digest| self.is_program_forbidden(instance, digest, cluster)).collect()
+        if instance.pid.is_some() {
+            return Vec::new();
+        }
+        let is_refusable = !self.is_replica(instance.id())
+            && self.get_active_move().is_some_and(|record| record.departure.is_none());
+        let environment = self.get_revision(instance.build.revision_index).environment;
+        if is_refusable && !environment.contains_key(PROGRAM_DIRECTORY_VARIABLE) {
+            return Vec::new();
+        }
+        let is_restart = self.route.holder.is_none()
+            && self.recovery.last_failure.as_deref() == Some(RESTART_REASON);
+        let unstartable = self.revisions.unstartable_digest.filter(|&digest| {
+            !(is_refusable || is_restart)
+                && digest != self.revisions.running.program_digest
+                && self.has_running_revision(instance)
+                && self.must_keep_program(instance)
+        });
+        let forbidden = (cluster.iter_suspected_programs())
+            .filter(|&digest| self.is_program_forbidden(instance, digest, cluster));
+        Vec::from_iter(forbidden.chain(unstartable).collect::<BTreeSet<_>>())
+    }
+
+    /// Records that the successor has failed to start. If its program was an untried one, the next
+    /// start that no operator has requested prefers a kept copy. It is not withheld without one,
+    /// because the program may not be at fault.
+    pub(in crate::service) fn record_unstartable_program(&mut self) -> Option<()> {
+        let digest = self.get_successor()?.build.program_digest;
+        let is_untried =
+            ![self.revisions.running.program_digest, UNKNOWN_PROGRAM].contains(&digest);
+        self.revisions.unstartable_digest = is_untried.then_some(digest);
+        let move_id = self.get_active_move().filter(|record| record.departure.is_some())?.id();
+        self.get_move_mut(move_id)?.reported_digest = None;
+        Some(())
+    }
+
+    /// Fails the program of a canary whose move was aborted, if it could not start or restore.
+    pub(in crate::service) fn fail_aborted_canary(
+        &self,
+        subjects: &[TrialSubject],
+        build: Build,
+        cluster: &mut Cluster,
+    ) {
+        let faulty_digests =
+            [self.revisions.unstartable_digest, self.replication.incompatible_digest];
+        if cluster.is_version_6() && faulty_digests.contains(&Some(build.program_digest)) {
+            blame_program(subjects, self.revisions.running, cluster);
+        }
+    }
+
+    /// Returns whether the replica runs a failed program, and its holder another one.
+    pub fn has_failed_replica(&self, cluster: &Cluster) -> bool {
+        cluster.is_version_6()
+            && self.get_replica().is_some_and(|replica| {
+                self.is_program_forbidden(replica, replica.build.program_digest, cluster)
+            })
+    }
+
+    /// Returns whether a takeover waits for a probe, because the next start may be withheld.
+    pub fn needs_program_probe(&self, cluster: &Cluster) -> bool {
+        cluster.is_version_6()
+            && self.has_agent()
+            && !self.revisions.has_probe_started
+            && !self.recovery.is_finished
+            && cluster.may_be_overwritten(self.revisions.running.program_digest)
     }
 
     /// Iterates over the hosts that a withheld start tries first. They have run the service, so
@@ -80,7 +176,7 @@ impl ServiceRecord {
     /// Returns whether `digest` has failed a trial, and is not what the service runs.
     pub fn is_failed_replacement(&self, digest: u64, cluster: &Cluster) -> bool {
         cluster.is_version_5()
-            && cluster.failed_programs.contains(&digest)
+            && cluster.iter_suspected_programs().any(|it| it == digest)
             && digest != self.revisions.running.program_digest
     }
 
@@ -117,7 +213,7 @@ impl ServiceRecord {
         Some(self.describe_failed_program(host))
     }
 
-    /// Records the holder's host, and ends the search once the service has a holder that stays.
+    /// Records the holder's host and a probe's start, and ends the search once the service has a holder that stays.
     pub(in crate::service) fn settle_withheld_start(&mut self, cluster: &Cluster) {
         if let Some(holder) = self.get_holder().filter(|_| cluster.is_version_5())
             && self.recovery.holder_host.as_ref() != Some(&holder.host)
@@ -127,6 +223,10 @@ impl ServiceRecord {
         if self.route.holder.is_some() && self.get_deadline_move().is_none() {
             self.recovery.withheld_start = None;
         }
+        self.revisions.has_probe_started = cluster.is_version_6()
+            && self.recovery.is_holder_missing()
+            && (self.revisions.has_probe_started
+                || self.get_probe().is_some_and(|it| it.pid.is_some()));
     }
 
     /// Puts a failed program on trial again, if a rollout lets a first instance start with `build`.

@@ -59,6 +59,101 @@ fn restart_waits_until_any_host_has_the_running_program() {
 }
 
 #[test]
+fn silent_holder_is_fenced_only_once_its_program_has_started_elsewhere() {
+    let mut fleet = create_fleet();
+    let Service { holder, generation, .. } = fleet.get_service("s0");
+    let host = holder.unwrap().host;
+    fleet.silence_nodes(&[&host]);
+    fleet.report_reachability("g0", &[], &["s0"]);
+    fleet.report_reachability("g1", &[], &["s0"]);
+    fleet.run_for(LONG_WAIT_MS);
+    assert_eq!(fleet.get_service("s0").generation, generation);
+    assert_contains(fleet.get_service("s0").waiting_for, "may have overwritten");
+
+    fleet.program_digest = Some(1);
+    fleet.run_for(3_000);
+    assert_ne!(fleet.get_holder("s0").host, host);
+}
+
+#[test]
+fn program_that_fails_with_a_new_revision_is_withheld_only_from_the_running_one() {
+    let mut fleet = Fleet::with_programs(2, None);
+    fleet.program_digest = Some(2);
+    fleet.set_command(0..2, "bad");
+    let id = fleet.start_operation(build_rollout()).operation_id.unwrap();
+    assert!(!fleet.finish_operation(id, is_bad_build).has_succeeded());
+    let survivor = fleet.list_holders(|_| true).remove(0).service_name;
+    run_withheld(&mut fleet, 5_000);
+    assert_eq!(fleet.list_holders(|_| true).len(), 1);
+
+    fleet.set_command(0..2, "corrected");
+    let move_id = fleet.request_move(build_move(&survivor));
+    fleet.run_for(5_000);
+    assert_eq!(fleet.get_move(move_id).outcome, Some(MoveOutcome::Completed));
+}
+
+/// Lets every instance with the program 2 exit before it is ready. Returns the programs that a later
+/// start was told to avoid.
+fn run_with_failing_starts(fleet: &mut Fleet) -> Vec<u64> {
+    let mut avoided_digests = Vec::new();
+    fleet.program_digest = Some(2);
+    for _ in 0..3_000 / TICK_MS {
+        fleet.tick();
+        for (host, instance) in fleet.list_instances() {
+            avoided_digests.extend(&instance.failed_program_digests);
+            match is_replaced(&instance) {
+                true => fleet.report_exit(instance.instance_id),
+                false => fleet.step_instance(&host, &instance),
+            }
+        }
+    }
+    avoided_digests.dedup();
+    avoided_digests
+}
+
+#[test]
+fn program_whose_canary_cannot_start_is_failed() {
+    let mut fleet = Fleet::with_programs(2, None);
+    fleet.start_operation(build_rollout());
+    run_with_failing_starts(&mut fleet);
+    assert!(fleet.get_last_operation(OperationKind::Rollout).halt_reason.is_some());
+    crash_holder(&mut fleet, "s0");
+    crash_holder(&mut fleet, "s1");
+}
+
+#[test]
+fn automatic_start_prefers_a_kept_copy_to_a_program_that_has_just_failed_to_start() {
+    for is_terminating in [false, true] {
+        let mut fleet = Fleet::with_programs(1, None);
+        let holder_id = fleet.get_holder("s0").instance_id;
+        match is_terminating {
+            true => fleet.report(holder_id, InstanceReport::MoveRequested),
+            false => fleet.report_exit(holder_id),
+        }
+        assert_eq!(run_with_failing_starts(&mut fleet), [2]);
+    }
+}
+
+#[test]
+fn replica_is_released_when_its_program_fails_for_another_service() {
+    let mut fleet = Fleet::with_programs(2, None);
+    fleet.program_digest = Some(2);
+    let update = ServiceUpdate { replicas: Some(1), ..Default::default() };
+    fleet.apply(Command::UpdateService { name: "s0".to_owned(), update }).unwrap();
+    fleet.run_for(2_000);
+    assert_eq!(fleet.get_service("s0").unprotected_reason, None);
+
+    let selection = Selection { services: vec!["s1".to_owned()], ..Selection::default() };
+    let rollout = Command::StartRollout(RolloutRequest { selection, ..RolloutRequest::default() });
+    let id = fleet.start_operation(rollout).operation_id.unwrap();
+    assert!(!fleet.finish_operation(id, is_replaced).has_succeeded());
+    fleet.program_digest = Some(1);
+    fleet.run_for(5_000);
+    assert!(!fleet.list_instances().iter().any(|(_, it)| is_replaced(it)));
+    assert_eq!(fleet.get_service("s0").unprotected_reason, None);
+}
+
+#[test]
 fn first_round_of_hosts_has_no_delay() {
     for intact_host in ["h1", "h2", "h3"] {
         let mut fleet = create_fleet();
