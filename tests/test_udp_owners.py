@@ -7,14 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Node, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, Node, run_dev_cluster, wait_until
 from gateway_upgrade import create_upgrader
-from udp_clients import Player
+from udp_clients import Player, Reply
 
 IDLE_TIMEOUT_S = 3
 # The map keeps a former flow for this long after its last renewal.
 LEASE_S = 2 * IDLE_TIMEOUT_S + 10
 OPTIONS = "--control-nodes=1", "--gateways=2", "--set=gateway.reuse_port=false"
+IDLE_OPTION = f"--set=gateway.udp.idle_timeout_ms={IDLE_TIMEOUT_S * 1000}"
 FORMER_OWNER_METRIC = 'udp_dropped_datagrams_total{reason="former_owner"}'
 
 
@@ -45,10 +46,25 @@ def start_gateway(cluster: Cluster, gateway: Node) -> None:
     wait_until(gateway.is_ready, "the gateway's restart")
 
 
+def begin_match(cluster: Cluster, name: str, port: int) -> None:
+    """Create a service, which may have to wait for its port."""
+    options = f"--listen=udp://0.0.0.0:{port}", "--no-wait"
+    cluster.run_command("service", "create", name, *options, "--", *LEDGER_COMMAND)
+
+
+def wait_for_port(gateway: Node, port: int) -> Reply:
+    """Return the first reply to a new player. A quarantine keeps out each that it has heard."""
+
+    def join_as_new_player() -> Reply | None:
+        with Player(gateway.public_ip, port) as new_player:
+            return new_player.probe(0.5)
+
+    return wait_until(join_as_new_player, "a new player's reply", 90)
+
+
 def check_exclusion(player: Player, gateway: Node, port: int, next_owner: str) -> None:
     """Check that `gateway` serves a new player, and drops the datagrams of `player`."""
-    with Player(gateway.public_ip, port) as new_player:
-        assert wait_until(new_player.probe, "a new player's reply").service == next_owner
+    assert wait_for_port(gateway, port).service == next_owner
     player.socket.connect((gateway.public_ip, port))
     drop_count = gateway.read_gateway_metric(FORMER_OWNER_METRIC)
 
@@ -69,8 +85,9 @@ def test_former_player_stays_out_after_a_crash_and_through_another_gateway(
         if crash == "before":
             cluster.gateways[0].kill()
         cluster.run_command("service", "delete", f"first-{crash}")
-        cluster.create_ledger(f"second-{crash}", f"udp://0.0.0.0:{port}")
+        begin_match(cluster, f"second-{crash}", port)
         if crash == "after":
+            wait_for_port(cluster.gateways[1], port)
             cluster.gateways[0].kill()
         start_gateway(cluster, cluster.gateways[0])
         for gateway in cluster.gateways:
@@ -78,8 +95,7 @@ def test_former_player_stays_out_after_a_crash_and_through_another_gateway(
 
 
 def test_restarted_gateway_hears_a_former_player_until_its_silence(tmp_path: Path) -> None:
-    option = f"--set=gateway.udp.idle_timeout_ms={IDLE_TIMEOUT_S * 1000}"
-    with run_dev_cluster(tmp_path / "cluster", *OPTIONS, option) as cluster:
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS, IDLE_OPTION) as cluster:
         (player, port), (gateway, other_gateway) = join_match(cluster, "first"), cluster.gateways
         with player, player.keep_sending():
             cluster.run_command("service", "delete", "first")
@@ -93,6 +109,28 @@ def test_restarted_gateway_hears_a_former_player_until_its_silence(tmp_path: Pat
         with Player(gateway.public_ip, port, *address) as returning_player:
             wait_until(lambda: not has_flows_or_records(cluster), "the flows to expire", 60)
             assert returning_player.exchange().service == "second"
+
+
+def test_player_that_control_never_learned_of_stays_out(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS, IDLE_OPTION) as cluster:
+        port, (gateway, other_gateway) = (
+            cluster.create_service("first", "udp")["udp"],
+            cluster.gateways,
+        )
+        wait_for_port(gateway, port)
+        wait_until(lambda: gateway.read_gateway_metric("udp_flow_records_total"), "a report")
+        cluster.control_nodes[0].kill()
+        with Player(gateway.public_ip, port) as player:
+            wait_until(player.probe, "the first reply")
+            gateway.kill()
+            cluster.restart_node(cluster.control_nodes[0])
+            wait_until(cluster.control_nodes[0].is_ready, "control's restart")
+            cluster.run_command("service", "delete", "first")
+            begin_match(cluster, "second", port)
+            with player.keep_sending():
+                start_gateway(cluster, gateway)
+                for it in gateway, other_gateway:
+                    check_exclusion(player, it, port, "second")
 
 
 def test_former_players_fill_no_gateway_and_stay_out_after_an_upgrade(tmp_path: Path) -> None:

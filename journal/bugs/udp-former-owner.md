@@ -29,6 +29,6 @@ A quarter of the map's million records is reserved for services with fewer than 
 **Cost.** Each flow takes up to three entries in reports, and a former one two in each gateway's watch. The cost to control at a fleet's size was not measured.
 
 **What remains.** A flow is unrecorded for up to 0.25 s, and for as long as its gateway cannot reach control. Delaying its first datagram until the commit would close
-that, but no player could then join without a quorum.
+that, but no player could then join without a quorum. [Accounts and quarantines](../udp-owner-changes.md) close it instead.
 
 **Tests.** `tests/test_udp_owners.py`, and `flows.rs` in `splice-map`.

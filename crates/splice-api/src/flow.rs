@@ -1,14 +1,20 @@
 //! Records of UDP flows. They keep a former owner's clients from the next owner of a port.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
-use splice_proto::id::{Incarnation, ServiceId};
+use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
 /// The most entries in one [`FlowReport`].
 pub const MAX_FLOW_REPORT_LEN: usize = 2048;
 /// A gateway reports an open flow again after this time, and any other after its idle timeout.
 pub const FLOW_RENEWAL_INTERVAL: Duration = Duration::from_secs(300);
+/// An [`OwnerChange`] that has blocked for this long makes each sender a former flow.
+pub const QUARANTINE_DELAY: Duration = Duration::from_secs(5);
 
 /// A client address at a public address, and the service that it belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +51,48 @@ pub struct FlowReport {
     pub flows: Vec<(FlowBinding, FlowStatus)>,
 }
 
+/// What a gateway sends to control.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AccountedFlowReport {
+    #[serde(flatten)]
+    pub report: FlowReport,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account: Option<FlowAccount>,
+}
+
+/// Says for which owner changes the map has all of a gateway's flows, once it has the report that
+/// carries this. The log stores the fields by position.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct FlowAccount {
+    /// That of the gateway's view.
+    pub record_epoch: MapVersion,
+    /// The address and version of each.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<Vec<Object>>))]
+    pub owner_changes: Vec<(SocketAddr, MapVersion)>,
+    /// The gateway has stopped, so this also covers every later change.
+    pub is_final: bool,
+}
+
+/// A service's loss of a UDP listen address, for which some gateway has not accounted yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct OwnerChange {
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub address: SocketAddr,
+    pub version: MapVersion,
+    /// The former owner. If there are several, no service has this id.
+    pub service_id: ServiceId,
+    /// The IPs of a wildcard `address` that had other owners, which keep them.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub exempt_ips: Vec<IpAddr>,
+    /// No gateway may give another service a new flow. Otherwise only `unaccounted_gateways` may not.
+    pub is_blocking: bool,
+    /// It may list gateways that have accounted since.
+    pub unaccounted_gateways: Vec<String>,
+}
+
 /// One gateway's flow in the map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -71,6 +119,18 @@ pub struct FormerFlowChanges {
     pub is_complete: bool,
     pub added: Vec<FormerFlow>,
     pub removed: Vec<FlowRecord>,
+    /// The version of the last restore. Present if the lists are complete and control takes accounts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub record_epoch: Option<MapVersion>,
+    /// With `record_epoch`: the incarnation of each gateway's last account, unless that was final.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub running_incarnations: BTreeMap<String, Incarnation>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub owner_changes: Vec<OwnerChange>,
+    /// The addresses whose owner change has ended.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub finished_addresses: Vec<SocketAddr>,
 }
 
 impl FlowBinding {

@@ -138,7 +138,7 @@ pub const GATEWAY_TICKET_KEYS: &str = "/v1/gateway/ticket-keys";
 pub const GATEWAY_MAP_VERSION: &str = "/v1/gateway/map-version";
 /// Gateway role. POST `GatewayLoadReport`: `null`.
 pub const GATEWAY_LOAD: &str = "/v1/gateway/load";
-/// Gateway role. POST `FlowReport`: `Committed`.
+/// Gateway role. POST `AccountedFlowReport`: `Committed`.
 pub const GATEWAY_FLOWS: &str = "/v1/gateway/flows";
 /// Gateway role. POST `GatewayEventReport`: the next sequence number.
 pub const GATEWAY_EVENTS: &str = "/v1/gateway/events";

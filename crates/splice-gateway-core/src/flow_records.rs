@@ -1,35 +1,36 @@
 //! What a gateway tells the map of its UDP flows, and what it learns of all others' former flows.
 //! See `journal/bugs/udp-former-owner.md`.
 
+mod accounts;
+mod reports;
+
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
+    time::Instant,
 };
 
 use parking_lot::{Mutex, RwLock};
-use splice_api::{
-    FlowBinding, FlowRecord, FlowStatus, FormerFlow, FormerFlowChanges, MAX_FLOW_REPORT_LEN,
-};
+use splice_api::{FlowBinding, FlowRecord, FormerFlow, FormerFlowChanges};
 use splice_proto::{
-    id::{Incarnation, ServiceId},
+    id::{Incarnation, MapVersion, ServiceId},
     listen::to_wildcard,
 };
 
+pub(crate) use self::accounts::Block;
+pub use self::reports::{PendingReport, PortMarks};
 use crate::{
     UrlChange,
     udp::{FlowPath, decrement_count},
 };
 
-/// For each queue: the changes that may wait, and those in one report. Anyone can cause those of
-/// unconfirmed flows, so they get few. A renewal replaces a change that was dropped.
-const QUEUE_LIMITS: [(usize, usize); 2] = [(1024, 128), (200_000, MAX_FLOW_REPORT_LEN / 2)];
-
 /// The flow records of one process, shared by its threads.
 #[derive(Default)]
 pub struct FlowRecords {
     former_flows: RwLock<FormerFlows>,
-    /// The unreported changes of unconfirmed flows, and of all others.
-    queues: Mutex<[VecDeque<(FlowBinding, FlowStatus)>; 2]>,
+    /// It is locked before `reports`.
+    owner_changes: RwLock<accounts::OwnerChanges>,
+    reports: Mutex<reports::Reports>,
 }
 
 #[derive(Default)]
@@ -38,34 +39,32 @@ struct FormerFlows {
     records: BTreeMap<FlowRecord, bool>,
     /// The number of records of each listen address.
     address_counts: BTreeMap<SocketAddr, usize>,
-    /// The flow tables know these flows better than the map does.
+    /// The flow tables know these flows better than the map does, at their own public address.
     own_incarnation: Incarnation,
 }
 
 impl FlowRecords {
-    /// Returns the changes for the next report.
-    pub fn take_changes(&self) -> Vec<(FlowBinding, FlowStatus)> {
-        let mut changes = BTreeMap::new();
-        for (queue, (_, max_count)) in self.queues.lock().iter_mut().zip(QUEUE_LIMITS) {
-            changes.extend(queue.drain(..max_count.min(queue.len())));
-        }
-        changes.into_iter().collect()
-    }
-
     pub fn count_former_flows(&self) -> usize {
         self.former_flows.read().records.len()
     }
 
-    pub(crate) fn queue_change(&self, binding: FlowBinding, status: FlowStatus, is_trusted: bool) {
-        let (index, mut queues) = (usize::from(is_trusted), self.queues.lock());
-        if queues[index].len() >= QUEUE_LIMITS[index].0 {
-            queues[index].pop_front();
-        }
-        queues[index].push_back((binding, status));
+    /// Returns why `owner_id` gets no new flow at the public `address`.
+    pub(crate) fn find_block(
+        &self,
+        address: SocketAddr,
+        owner_id: Option<ServiceId>,
+        now: Instant,
+    ) -> Option<Block> {
+        self.owner_changes.read().find_block(address, owner_id, now)
     }
 
-    /// Returns a service other than `owner_id` to which another gateway, or an earlier incarnation
-    /// of this one, has bound the client of `path`.
+    /// Returns the version of the last restore, after which all flows must be reported again.
+    pub(crate) fn get_record_epoch(&self) -> MapVersion {
+        self.owner_changes.read().record_epoch.unwrap_or_default()
+    }
+
+    /// Returns a service other than `owner_id` to which a flow that the tables lack has bound the
+    /// client of `path`.
     pub(crate) fn find_former_owner(
         &self,
         FlowPath { client_address, public_address }: FlowPath,
@@ -82,24 +81,41 @@ impl FlowRecords {
         let listen_addresses = [public_address, to_wildcard(public_address)];
         (flows.records.range(FlowRecord { binding, incarnation: Incarnation(0) }..))
             .take_while(|(record, _)| record.binding.client_address == binding.client_address)
-            .filter(|(record, _)| record.incarnation != flows.own_incarnation)
+            .filter(|(record, _)| {
+                let address = record.binding.public_address;
+                record.incarnation != flows.own_incarnation || address.ip() != public_address.ip()
+            })
             .filter(|&(record, &it)| listen_addresses.contains(&get_listen_address(record, it)))
             .map(|(record, _)| record.binding.service_id)
             .find(|&service_id| Some(service_id) != owner_id)
     }
 
-    pub(crate) fn list_former_flows(&self) -> Vec<FormerFlow> {
+    /// Returns the view that a successor process continues.
+    pub(crate) fn build_snapshot(&self) -> FormerFlowChanges {
         let describe_flow = |(&record, &is_wildcard)| FormerFlow { record, is_wildcard };
-        self.former_flows.read().records.iter().map(describe_flow).collect()
+        let added = self.former_flows.read().records.iter().map(describe_flow).collect();
+        let changes = self.owner_changes.read();
+        let incarnation = self.reports.lock().get_announced_incarnation();
+        let running = incarnation.or(changes.running_incarnation);
+        FormerFlowChanges {
+            added,
+            record_epoch: changes.record_epoch,
+            running_incarnations: (running.iter().map(|&it| (changes.gateway_name.clone(), it)))
+                .collect(),
+            owner_changes: changes.entries.values().map(|it| it.change.clone()).collect(),
+            ..FormerFlowChanges::default()
+        }
     }
 
     /// Appends to `url_changes` each address that gets its first former flow, or loses its last.
     pub(crate) fn apply_changes(
         &self,
-        FormerFlowChanges { is_complete, added, mut removed }: FormerFlowChanges,
+        changes: FormerFlowChanges,
         own_incarnation: Incarnation,
         url_changes: &mut Vec<UrlChange>,
     ) {
+        let FormerFlowChanges { is_complete, ref added, .. } = changes;
+        let mut removed = changes.removed.clone();
         self.former_flows.write().own_incarnation = own_incarnation;
         let added: BTreeMap<_, _> = added.iter().map(|it| (it.record, it.is_wildcard)).collect();
         if is_complete {
@@ -109,6 +125,11 @@ impl FlowRecords {
         // A lock for each record never holds up a worker for long.
         for (record, is_wildcard) in added {
             self.former_flows.write().set_record(record, Some(is_wildcard), url_changes);
+        }
+        // The end of a change follows the records that replace it.
+        let socket_changes = self.owner_changes.write().apply_changes(&changes);
+        for (address, is_present) in socket_changes {
+            url_changes.push(UrlChange::FormerFlows { address, is_present });
         }
         for record in removed {
             self.former_flows.write().set_record(record, None, url_changes);

@@ -61,6 +61,8 @@ pub struct MapUpdate {
     pub(crate) suspects: Vec<(Arc<Service>, usize)>,
     /// A listen URL was added or removed.
     pub(crate) has_url_changes: bool,
+    /// The map may lack the UDP flows that were reported before this version.
+    pub(crate) record_epoch: MapVersion,
     /// The time over which a paced drain closes the clients.
     pub(crate) drain_period: Option<Duration>,
     pub(crate) bans: Arc<Bans>,
@@ -160,6 +162,7 @@ impl ServiceTable {
             incarnation,
             private_networks,
             drain_period,
+            record_epoch: directory.flow_records.get_record_epoch(),
             has_url_changes: !self.url_changes.is_empty(),
             ..MapUpdate::default()
         });
@@ -187,10 +190,7 @@ impl ServiceTable {
             removed_services: Vec::new(),
             fences: self.fences.list_fences(),
             bans: BanChanges { added: self.directory.bans.list_keys(), ..BanChanges::default() },
-            former_flows: FormerFlowChanges {
-                added: self.directory.flow_records.list_former_flows(),
-                ..FormerFlowChanges::default()
-            },
+            former_flows: self.directory.flow_records.build_snapshot(),
         }
     }
 

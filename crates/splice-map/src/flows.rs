@@ -3,15 +3,21 @@
 //! A record is a lease that its gateway renews. Gateways see it only once it is *former*: from the
 //! commit in which its service loses the address, and so before the address has another owner.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+mod owner_changes;
+
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr},
+};
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{
-    ApiError, FLOW_RENEWAL_INTERVAL, FlowRecord, FlowReport, FlowStatus, FormerFlow,
-    FormerFlowChanges, ListenUrl, MAX_FLOW_REPORT_LEN, Scheme,
+    ApiError, FLOW_RENEWAL_INTERVAL, FlowAccount, FlowBinding, FlowRecord, FlowReport, FlowStatus,
+    FormerFlow, FormerFlowChanges, ListenUrl, MAX_FLOW_REPORT_LEN, Scheme,
 };
 use splice_proto::{
-    id::{MapVersion, ServiceId},
+    id::{Incarnation, MapVersion, ServiceId},
     listen::to_wildcard,
 };
 
@@ -29,8 +35,20 @@ const MIN_EXPIRY_INTERVAL_MS: u64 = 2_000;
 /// A change to the flow records. The log stores the variants by position.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FlowCommand {
-    Report { gateway: String, report: FlowReport },
+    Report {
+        gateway: String,
+        report: FlowReport,
+    },
     Expire,
+    Account {
+        gateway: String,
+        report: FlowReport,
+        account: FlowAccount,
+    },
+    /// Like `Expire`, but it keeps the leases that `silent_gateways` cannot renew.
+    Advance {
+        silent_gateways: Vec<String>,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,6 +58,8 @@ pub(crate) struct Flows {
     record_count: usize,
     /// When the scheduler next proposes [`FlowCommand::Expire`].
     next_expiry_at_ms: Option<u64>,
+    #[serde(with = "As::<crate::Since6>")]
+    accounts: owner_changes::Accounts,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -66,6 +86,7 @@ impl Flows {
 
     pub fn visit_timers(&mut self, visit: &impl Fn(&mut u64)) {
         self.next_expiry_at_ms.iter_mut().for_each(visit);
+        self.accounts.visit_timers(visit);
         for flows in self.services.values_mut() {
             visit(&mut flows.next_expiry_at_ms);
             let leases = flows.current.values_mut().chain(flows.former.values_mut());
@@ -95,8 +116,30 @@ impl Flows {
         if is_former { &mut flows.former } else { &mut flows.current }.insert(record, lease);
         flows.next_expiry_at_ms = flows.next_expiry_at_ms.min(lease.expires_at_ms);
         self.record_count += 1;
-        self.next_expiry_at_ms =
-            Some(self.next_expiry_at_ms.unwrap_or(u64::MAX).min(lease.expires_at_ms));
+        self.schedule_expiry(lease.expires_at_ms);
+    }
+
+    fn schedule_expiry(&mut self, at_ms: u64) {
+        self.next_expiry_at_ms = Some(self.next_expiry_at_ms.unwrap_or(u64::MAX).min(at_ms));
+    }
+
+    /// Returns whether the service of `binding`, which has lost its address, had a wildcard URL.
+    fn was_wildcard(&self, group: &str, binding: FlowBinding) -> bool {
+        let FlowBinding { client_address, public_address, service_id } = binding;
+        let lowest = FlowBinding { public_address: (Ipv4Addr::UNSPECIFIED, 0).into(), ..binding };
+        let start = FlowRecord { binding: lowest, incarnation: Incarnation(0) };
+        let former =
+            self.services.get(&service_id).into_iter().flat_map(|it| it.former.range(start..));
+        let mut same_client =
+            former.take_while(|(it, _)| it.binding.client_address == client_address);
+        let cause = same_client.find(|(it, lease)| {
+            let other = it.binding.public_address;
+            other == public_address
+                || lease.is_wildcard && to_wildcard(other) == to_wildcard(public_address)
+        });
+        (cause.map(|(_, lease)| lease.is_wildcard))
+            .or_else(|| self.accounts.was_wildcard(group, public_address, service_id))
+            .unwrap_or(true)
     }
 
     fn has_space(&self, service_id: ServiceId) -> bool {
@@ -116,7 +159,10 @@ impl RouteMap {
     ) -> FormerFlowChanges {
         let (flows, mut changes) = (&self.cluster.flows, FormerFlowChanges::default());
         let records = since.and_then(|since| self.flow_changes.get_changes(group, since));
+        let addresses = since.and_then(|since| self.owner_changes.get_changes(group, since));
+        let (records, addresses) = records.zip(addresses).unzip();
         changes.is_complete = since.is_some() && records.is_none();
+        self.describe_owner_changes(group, addresses, &mut changes);
         let list_records = || {
             let services = flows.services.values().filter(|it| it.group == group);
             services.flat_map(|it| it.former.keys().copied()).collect()
@@ -131,15 +177,30 @@ impl RouteMap {
     }
 
     pub(crate) fn apply_flow_command(&mut self, command: FlowCommand) -> Result<(), ApiError> {
-        let FlowCommand::Report { gateway, report } = command else {
-            self.expire_flows();
-            return Ok(());
-        };
+        match command {
+            FlowCommand::Report { gateway, report } => {
+                return self.record_report(&gateway, &report);
+            }
+            FlowCommand::Account { gateway, report, account } => {
+                self.record_report(&gateway, &report)?;
+                let group = self.get_gateway_group(&gateway)?.to_owned();
+                self.record_account(gateway, &group, &report, account);
+            }
+            FlowCommand::Expire => self.expire_flows(None),
+            FlowCommand::Advance { silent_gateways } => {
+                let due_at_ms = self.advance_owner_changes(&silent_gateways);
+                self.expire_flows(due_at_ms);
+            }
+        }
+        Ok(())
+    }
+
+    fn record_report(&mut self, gateway: &str, report: &FlowReport) -> Result<(), ApiError> {
         check_range("the number of flows", report.flows.len(), 0..=MAX_FLOW_REPORT_LEN)?;
-        let group = self.get_gateway_group(&gateway)?.to_owned();
+        let group = self.get_gateway_group(gateway)?.to_owned();
         let short_duration_ms =
             report.idle_timeout_ms.min(u32::MAX.into()) * 2 + RENEWAL_ALLOWANCE_MS;
-        for (binding, status) in report.flows {
+        for &(binding, status) in &report.flows {
             let (binding, incarnation) = (binding.to_canonical(), report.incarnation);
             self.record_flow(
                 &group,
@@ -153,8 +214,18 @@ impl RouteMap {
 
     /// Makes the flows former that `url`, which the service has lost, could have routed.
     pub(crate) fn record_former_flows(&mut self, service_id: ServiceId, url: &ListenUrl) {
+        if url.scheme == Scheme::Udp {
+            self.retire_flow_records(service_id, url.get_address());
+            self.record_url_loss(service_id, url);
+        }
+    }
+
+    fn retire_flow_records(&mut self, service_id: ServiceId, listen_address: SocketAddr) {
         let Some(flows) = self.cluster.flows.services.get(&service_id) else { return };
-        let records = flows.current.keys().filter(|it| is_covered(it.binding.public_address, url));
+        let records = flows.current.keys().filter(|it| {
+            let address = it.binding.public_address;
+            [address, to_wildcard(address)].contains(&listen_address)
+        });
         let (group, records) = (flows.group.clone(), Vec::from_iter(records.copied()));
         for record in records {
             let Some((mut lease, _)) = self.cluster.flows.remove_record(&record) else { continue };
@@ -172,6 +243,7 @@ impl RouteMap {
         short_duration_ms: u64,
     ) {
         let (service_id, address) = (record.binding.service_id, record.binding.public_address);
+        let is_version_6 = self.cluster.is_version_6();
         let (service, flows) = (self.services.get(&service_id), &mut self.cluster.flows);
         let known_group = (flows.services.get(&service_id).map(|it| &*it.group))
             .or(service.map(|it| it.spec.group_name()));
@@ -198,6 +270,9 @@ impl RouteMap {
                 expires_at_ms += FLOW_RENEWAL_INTERVAL.as_millis() as u64;
             }
             let mut is_wildcard = urls.iter().all(|url| url.get_address() != address);
+            if is_version_6 && urls.is_empty() {
+                is_wildcard = flows.was_wildcard(group, record.binding);
+            }
             if let Some((lease, _)) = previous {
                 is_wildcard = lease.is_wildcard;
                 // The report of an unconfirmed flow may follow that of its confirmation.
@@ -205,17 +280,27 @@ impl RouteMap {
             }
             let lease = Lease { expires_at_ms, short_duration_ms, is_wildcard };
             flows.insert_record(group, record, lease, is_former);
+        } else if is_version_6 && status != FlowStatus::Removed {
+            flows.accounts.record_overflow(service_id);
         }
         if is_former != previous.is_some_and(|(_, was_former)| was_former) {
             self.publish_flow(group, record);
         }
     }
 
-    fn expire_flows(&mut self) {
+    /// Also schedules the next expiry for `due_at_ms`.
+    fn expire_flows(&mut self, due_at_ms: Option<u64>) {
         let (now_ms, all_flows) = (self.cluster.time_ms, &mut self.cluster.flows);
         let mut expired = Vec::new();
         for flows in all_flows.services.values_mut().filter(|it| it.next_expiry_at_ms <= now_ms) {
-            let is_due = |_: &FlowRecord, lease: &mut Lease| lease.expires_at_ms <= now_ms;
+            let is_due = |record: &FlowRecord, lease: &mut Lease| {
+                if lease.expires_at_ms <= now_ms {
+                    let (ip, accounts) = (record.binding.public_address.ip(), &all_flows.accounts);
+                    lease.expires_at_ms =
+                        accounts.get_lease_floor_ms(ip, lease.short_duration_ms, now_ms);
+                }
+                lease.expires_at_ms <= now_ms
+            };
             let former: Vec<_> = flows.former.extract_if(.., is_due).map(|it| it.0).collect();
             all_flows.record_count -= former.len() + flows.current.extract_if(.., is_due).count();
             let leases = flows.current.values().chain(flows.former.values());
@@ -223,18 +308,23 @@ impl RouteMap {
             expired.push((flows.group.clone(), former));
         }
         all_flows.services.retain(|_, it| !(it.current.is_empty() && it.former.is_empty()));
-        let next_at_ms = all_flows.services.values().map(|it| it.next_expiry_at_ms).min();
+        let next_at_ms =
+            all_flows.services.values().map(|it| it.next_expiry_at_ms).chain(due_at_ms).min();
         all_flows.next_expiry_at_ms = next_at_ms.map(|it| it.max(now_ms + MIN_EXPIRY_INTERVAL_MS));
         for (group, records) in expired {
             records.into_iter().for_each(|record| self.publish_flow(&group, record));
         }
     }
 
-    fn publish_flow(&mut self, group: &str, record: FlowRecord) {
-        let cluster = &mut self.cluster;
-        if !matches!(cluster.topics.last(), Some(Topic::Group(last)) if last == group) {
-            cluster.topics.push(Topic::Group(group.to_owned()));
+    fn publish_group(&mut self, group: &str) {
+        if !matches!(self.cluster.topics.last(), Some(Topic::Group(last)) if last == group) {
+            self.cluster.topics.push(Topic::Group(group.to_owned()));
         }
+    }
+
+    fn publish_flow(&mut self, group: &str, record: FlowRecord) {
+        self.publish_group(group);
+        let cluster = &self.cluster;
         let entry_count = cluster.flows.record_count + MAX_FLOW_REPORT_LEN;
         self.flow_changes.record_change(group, entry_count, cluster.version, record);
     }

@@ -30,6 +30,7 @@ pub struct RouteMap {
     pub(crate) host_changes: ChangeLogs<InstanceId>,
     pub(crate) ban_changes: ChangeLogs<splice_api::BanKey>,
     pub(crate) flow_changes: ChangeLogs<splice_api::FlowRecord>,
+    pub(crate) owner_changes: ChangeLogs<std::net::SocketAddr>,
 }
 
 /// What watchers could see of a service before a change.
@@ -84,7 +85,17 @@ impl RouteMap {
         let host_changes = ChangeLogs::new(cluster.version);
         let ban_changes = ChangeLogs::new(cluster.version);
         let flow_changes = ChangeLogs::new(cluster.version);
-        Self { cluster, services, index, flow_changes, ban_changes, group_changes, host_changes }
+        let owner_changes = ChangeLogs::new(cluster.version);
+        Self {
+            cluster,
+            services,
+            index,
+            flow_changes,
+            owner_changes,
+            ban_changes,
+            group_changes,
+            host_changes,
+        }
     }
 
     /// Makes the next event of every gateway and agent a snapshot.
@@ -93,6 +104,7 @@ impl RouteMap {
         self.host_changes = ChangeLogs::new(self.version());
         self.ban_changes = ChangeLogs::new(self.version());
         self.flow_changes = ChangeLogs::new(self.version());
+        self.owner_changes = ChangeLogs::new(self.version());
     }
 
     pub(crate) fn find_service(&self, name: &str) -> Result<&ServiceRecord, ApiError> {

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Destination, Service,
     admission::{Source, check_source_share},
+    flow_records::Block,
     prefix_limits::PrefixPermit,
     rate::Rate,
 };
@@ -100,6 +101,13 @@ impl FlowAdmission {
             && let Some(service_id) = directory.flow_records.find_former_owner(path, owner_id)
         {
             return Err(Denial::FormerOwner(service_id));
+        }
+        match directory.flow_records.find_block(public_address, owner_id, now) {
+            Some(Block::Quarantine(service_id)) if ended_flow.is_none() => {
+                return Err(Denial::FormerOwner(service_id));
+            }
+            Some(_) if ended_flow.is_none() => return Err(DropReason::NoService.into()),
+            _ => {}
         }
         let service = service.ok_or(DropReason::NoService)?;
         if directory.bans.is_banned(client_address.ip(), Some(service.id)) {

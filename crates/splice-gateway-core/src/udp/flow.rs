@@ -89,6 +89,14 @@ impl Flow {
         }
     }
 
+    /// Queues the status of a flow that the map may lack, among the changes that are rarely dropped.
+    pub fn repeat_status(&self, records: &FlowRecords) {
+        if !self.is_summary() {
+            queue_status(records, self.path, self.service_id, self.get_status(), true);
+            records.mark_unreported_port(self.path.public_address.port());
+        }
+    }
+
     /// Queues `status` for the gateway's next report to control.
     pub fn report_status(&mut self, status: FlowStatus, records: &FlowRecords, now: Instant) {
         let is_trusted = self.return_path == ReturnPath::Confirmed || status == FlowStatus::Ended;

@@ -14,7 +14,7 @@ use slotmap::{SecondaryMap, SlotMap};
 use splice_api::{FLOW_RENEWAL_INTERVAL, FlowStatus, Scheme};
 use splice_proto::{
     frame::{AbortReason, MAX_PAYLOAD_BYTES},
-    id::ServiceId,
+    id::{MapVersion, ServiceId},
     tunnel::{Event, Offsets},
 };
 use strum::{EnumCount, IntoEnumIterator};
@@ -55,6 +55,8 @@ pub struct FlowTable<L> {
     /// The clients whose stream the instance has ended.
     closing_clients: Vec<(ClientKey, CloseReason)>,
     drop_counts: [u64; DropReason::COUNT],
+    /// See [`MapUpdate::record_epoch`].
+    record_epoch: MapVersion,
     create_leg: fn(ClientKey) -> L,
 }
 
@@ -73,6 +75,7 @@ impl<L: Copy> FlowTable<L> {
             retry_time: None,
             closing_clients: Vec::new(),
             drop_counts: [0; DropReason::COUNT],
+            record_epoch: MapVersion(0),
             create_leg,
         }
     }
@@ -145,6 +148,10 @@ impl<L: Copy> FlowTable<L> {
         if update.has_url_changes {
             self.end_unlisted_flows(|_| true, core);
         }
+        if mem::replace(&mut self.record_epoch, update.record_epoch) != update.record_epoch {
+            let records = &self.resources.directory.flow_records;
+            self.flows.values().for_each(|flow| flow.repeat_status(records));
+        }
     }
 
     /// Ends the flows whose service has lost their public address, if that `is_affected`.
@@ -175,6 +182,10 @@ impl<L: Copy> FlowTable<L> {
                 None => AbortReason::ServiceDeleted,
             };
             self.end_session(key, reason.into(), core);
+            let (flow, records) = (&self.flows[key], &self.resources.directory.flow_records);
+            if records.has_dropped_change(flow.path.public_address.port()) {
+                flow.repeat_status(records);
+            }
             self.retire_flow(key, core.now());
         }
     }

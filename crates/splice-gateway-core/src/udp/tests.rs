@@ -177,7 +177,13 @@ fn former_flows_take_bounded_space_and_keep_only_their_own_clients_out() {
         assert_eq!(fixture.count_admitted(0..1500), 0);
         assert_eq!(fixture.take_drops(), [("former_owner", 3000)].into());
     }
-    let records = std::iter::repeat_with(|| resources.directory.flow_records.take_changes());
+    let records = std::iter::repeat_with(|| {
+        let (records, now) = (&resources.directory.flow_records, get_start_time());
+        let (incarnation, version) = Default::default();
+        let report = records.build_report(incarnation, version, Duration::ZERO, false, now);
+        records.confirm_report(now);
+        report.map_or(Vec::new(), |it| it.flows)
+    });
     let records: Vec<_> = records.take_while(|it| !it.is_empty()).flatten().collect();
     assert!(records.iter().all(|(binding, _)| binding.client_address.port() == 1));
     assert_eq!(fixture.count_admitted(1500..1550), 50);

@@ -85,6 +85,10 @@ impl<L: Copy> FlowTable<L> {
         self.keys_by_client.insert(client, key);
         self.schedule_retry(key);
         self.report_flow(key, now);
+        self.resources
+            .directory
+            .flow_records
+            .mark_unreported_port(state.path.public_address.port());
     }
 }
 

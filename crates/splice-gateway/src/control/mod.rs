@@ -136,6 +136,8 @@ pub(crate) async fn run_control_thread(
         certificates.clone(),
         ticketer,
     );
+    let lock_id = resources.lock.id;
+    session.open_port_marks(lock_id);
     if let Some(upgrade) = &upgrade {
         upgrade
             .import_connections(&session, &data_path)
@@ -192,7 +194,7 @@ pub(crate) async fn run_control_thread(
         worker.join().expect("a worker that panics ends the process");
     }
     if successor.take().is_none() && session.predecessors.stop_processes().await {
-        session.confirm_stop().await;
+        tokio::join!(session.send_final_account(lock_id), session.confirm_stop());
     }
     reset_log.flush().await;
     result

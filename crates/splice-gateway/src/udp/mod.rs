@@ -3,6 +3,7 @@
 mod diversion;
 mod flood_guards;
 mod output;
+pub(crate) mod port_marks;
 mod socket;
 mod transfer;
 

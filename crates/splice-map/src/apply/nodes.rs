@@ -116,6 +116,7 @@ impl RouteMap {
         let close_over_ms = old_peer.and_then(|peer| peer.close_over_ms);
         let lost_incarnations = old_peer.map_or(Vec::new(), |peer| peer.lost_incarnations.clone());
         self.unregister_gateway(&name);
+        self.cluster.flows.record_registration(&name, true, self.cluster.time_ms);
         self.cluster.expired_gateways.remove(&name);
         let was_drained = self.cluster.drained_expired_gateways.remove(&name);
         let is_draining = is_draining || was_drained && self.cluster.is_version_4();
@@ -159,6 +160,7 @@ impl RouteMap {
 
     /// Takes a gateway off the roster, with no assumption that its process has exited.
     pub(super) fn unregister_gateway(&mut self, name: &str) {
+        self.cluster.flows.record_registration(name, false, self.cluster.time_ms);
         let version = self.version();
         self.update_groups(|group| {
             let Some(gateway) = find_registered(group, name) else { return false };
@@ -219,6 +221,7 @@ impl RouteMap {
         for group in self.cluster.groups.values_mut() {
             group.gateways.retain(|gateway| !is_removed(gateway));
         }
+        self.cluster.flows.record_removal(name, self.cluster.time_ms);
         Ok(())
     }
 

@@ -42,7 +42,10 @@ impl RouteMap {
             let service = &self.services[&service_id];
             // Release 0.2.0 delayed such a URL for older gateways, and its logs must replay.
             let is_delayed = url.has_extended_syntax() && !self.cluster.is_version_3();
-            if is_delayed || self.find_unfenced_owner(service, &pending).is_some() {
+            if is_delayed
+                || self.find_unfenced_owner(service, &pending).is_some()
+                || self.describe_flow_wait(service, url).is_some()
+            {
                 pending_urls.push(pending);
             }
         }
@@ -62,6 +65,7 @@ impl RouteMap {
     /// Fences the services of another cluster's backup from the maps that the cluster had after
     /// the backup, which stale gateways may still use. Their URLs stay in effect meanwhile.
     pub(super) fn fence_lost_history(&mut self) {
+        self.finish_flow_restore();
         let version = self.version();
         let is_restored = |service: &ServiceRecord| {
             service.version == version && service.recovery.has_unknown_instances

@@ -91,6 +91,7 @@ impl RouteMap {
         if is_other_cluster {
             self.skip_lost_versions(&backup);
             self.restore_bans(std::mem::take(&mut bans), |_| true);
+            self.restore_flows(&mut backup, adoption.services.values().map(|it| &**it));
             self.restore_nodes(backup);
         }
         if is_other_cluster && self.services.is_empty() && !self.cluster.is_version_1() {

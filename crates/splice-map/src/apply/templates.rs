@@ -187,6 +187,8 @@ impl RouteMap {
         // The search starts at a varying port, so that one that was just freed is seldom reused.
         let start_port =
             first_port + (self.version().0 % u64::from(last_port - first_port + 1)) as u16;
+        let (group, mut waiting_port) =
+            (template.group.as_deref().unwrap_or(splice_api::DEFAULT_GROUP), None);
         for port in (start_port..=last_port).chain(first_port..start_port) {
             let urls = fill_urls(
                 template.listen.iter().filter(|url| url.contains(PORT_PLACEHOLDER)),
@@ -197,9 +199,16 @@ impl RouteMap {
                 true => self.index.listen_urls.is_address_used(url),
                 false => self.find_listen_conflict(url, ServiceId(0)).is_some(),
             };
-            if !urls.iter().any(is_used) {
+            if urls.iter().any(is_used) {
+                continue;
+            }
+            if !urls.iter().any(|url| self.is_changing_owner(group, url)) {
                 return self.fill_template(template_name, template, name, port);
             }
+            waiting_port.get_or_insert(port);
+        }
+        if let Some(port) = waiting_port {
+            return self.fill_template(template_name, template, name, port);
         }
         let message =
             format!("ports {first_port} to {last_port} of template {template_name} are in use");

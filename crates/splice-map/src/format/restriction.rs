@@ -22,6 +22,10 @@ impl Command {
             );
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
+        // The gateway has the view of a cluster that was lost, and this one has an older version.
+        if let Self::Flow(crate::FlowCommand::Account { gateway, report, .. }) = self {
+            self = Self::Flow(crate::FlowCommand::Report { gateway, report });
+        }
         let is_supported = match &mut self {
             Self::AgentReports { reports, .. } => {
                 reports.retain(|it| version.has_variants(&SerializeAsWrap::<_, Stored>::new(it)));

@@ -323,7 +323,7 @@ impl Scheduler {
         let expiry = (should_check_liveness && map.cluster.bans.is_expiry_due(now_ms))
             .then_some(Command::Ban(crate::BanCommand::Expire));
         let flow_expiry = (should_check_liveness && map.cluster.flows.is_expiry_due(now_ms))
-            .then_some(Command::Flow(crate::FlowCommand::Expire));
+            .then(|| observation.build_flow_expiry());
         decisions.into_iter().map(Command::Schedule).chain(expiry).chain(flow_expiry).collect()
     }
 

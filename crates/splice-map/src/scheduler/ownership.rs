@@ -1,10 +1,10 @@
-//! Decides when a change of listen URLs takes effect. Only confirmations do that, never a timeout.
+//! Decides when a change of listen URLs takes effect. No timeout replaces the fence of the last owner.
 
 use splice_proto::id::MapVersion;
 
 use super::Observation;
 use crate::{
-    Decision, OwnershipStep,
+    Command, Decision, FlowCommand, OwnershipStep,
     service::{InstanceRecord, PendingUrl, ServiceRecord},
     state::GatewayRecord,
 };
@@ -21,6 +21,16 @@ impl Observation<'_> {
                 .chain(pending_urls.filter_map(|pending| self.check_pending_url(service, pending)));
             decisions.extend(steps.map(|step| Decision::ChangeOwnership { service_id, step }));
         }
+    }
+
+    /// Returns the command that ends leases and quarantines of UDP flows.
+    pub fn build_flow_expiry(&self) -> Command {
+        if !self.map.cluster.is_version_6() {
+            return Command::Flow(FlowCommand::Expire);
+        }
+        let silent = self.map.cluster.iter_gateways().filter(|(_, it)| !self.is_gateway_live(it));
+        let silent_gateways = silent.map(|(_, it)| it.peer.name.clone()).collect();
+        Command::Flow(FlowCommand::Advance { silent_gateways })
     }
 
     /// Confirms as many losses as possible, so that a service which keeps losing clients advances.
@@ -48,6 +58,8 @@ impl Observation<'_> {
     ) -> Option<OwnershipStep> {
         let owner = self.map.find_unfenced_owner(service, pending);
         let waiting_for = owner.map(|owner| self.describe_fence_wait(owner, pending.version));
+        let waiting_for =
+            waiting_for.or_else(|| self.map.describe_flow_wait(service, &pending.url));
         let url = pending.url.clone();
         let Some(waiting_for) = waiting_for else {
             return Some(OwnershipStep::ActivateUrl { version: pending.version, url });

@@ -74,3 +74,34 @@ fn former_flow_expires_unless_it_is_renewed() {
     fleet.run_for(SHORT_LEASE_MS + 3_000);
     assert!(list_former_flows(&fleet).is_empty());
 }
+
+#[test]
+fn adopted_former_flow_blocks_no_other_ip() {
+    let (mut fleet, binding) = create_fleet("udp://192.0.2.1:7000");
+    report_flow(&mut fleet, binding, FlowStatus::Open);
+    fleet.apply(build_deletion("first")).unwrap();
+    let (incarnation, flows) = (Incarnation(2), vec![(binding, FlowStatus::Ended)]);
+    let report = FlowReport { incarnation, idle_timeout_ms: IDLE_TIMEOUT_MS, flows };
+    fleet.apply(Command::Flow(FlowCommand::Report { gateway: "g0".into(), report })).unwrap();
+    assert_eq!(list_former_flows(&fleet), [false, false]);
+}
+
+#[test]
+fn lease_does_not_run_while_the_gateway_of_its_ip_is_down() {
+    let (mut fleet, binding) = create_fleet("udp://192.0.2.1:7000");
+    let (incarnation, flows) = (Incarnation(1), vec![(binding, FlowStatus::Open)]);
+    let report = FlowReport { incarnation, idle_timeout_ms: IDLE_TIMEOUT_MS, flows };
+    let (record_epoch, owner_changes, is_final) = Default::default();
+    let account = FlowAccount { record_epoch, owner_changes, is_final };
+    let command = FlowCommand::Account { gateway: "g0".into(), report, account };
+    fleet.apply(Command::Flow(command)).unwrap();
+    fleet.silence_nodes(&["g0"]);
+    fleet.apply(build_deletion("first")).unwrap();
+    fleet.run_for(3 * SHORT_LEASE_MS - 1_000);
+    fleet.register_gateway("g0", 0);
+    fleet.silence_nodes(&[]);
+    fleet.run_for(SHORT_LEASE_MS - 1_000);
+    assert_eq!(list_former_flows(&fleet), [false]);
+    fleet.run_for(4_000);
+    assert!(list_former_flows(&fleet).is_empty());
+}

@@ -47,5 +47,6 @@ mod shutdowns;
 mod steering;
 mod takeover;
 mod templates;
+mod udp_owner_simulation;
 mod zone_placement;
 mod zones;
