@@ -29,3 +29,15 @@ A move with files therefore lists them, waits one tick, stops the program once, 
 
 **Durability.** The target syncs the files and directories that a round has changed before it applies the next record, on up to 16 threads, so that
 they share journal commits. `syncfs` would wait for every other service's writes. A change of only the modification time is not synced, so a quiet server's pause has no sync.
+
+**Costs.** The median and the longest pause of 7 moves of a Python server, on ext4 at a load average of 51 on 32 cores. The new build is a debug build and 0.5.0 a release build,
+so compare each column's rows. The new build also has other fixes, and private temporary directories.
+
+| server's files | 0.5.0 | now |
+|---|---|---|
+| None | 7.7 ms, 11 ms | 13.5 ms, 18 ms |
+| 64 quiet files of 1 MiB, open for writing | 7.2 ms, 23 ms | 13.8 ms, 25 ms |
+| A log with a write every 2 ms | 5.5 ms, 18 ms | 20.8 ms, 62 ms |
+
+So quiet files add nothing, and the sync adds about 7 ms. An `mmap` with `MAP_SHARED` and its `munmap` took 29 µs instead of 5.5, also between moves.
+A move with files starts 20 ms later.

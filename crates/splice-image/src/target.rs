@@ -24,9 +24,9 @@ pub struct ImageTarget {
 pub enum TargetEvent {
     /// Spawn the root process as for a start, and pass `channel` to
     /// [`run_exec_hook`](crate::run_exec_hook). It needs `pid` in its pid namespace, a time
-    /// namespace with `clock_offsets`, the [`HostView`], and the ambient capability `CAP_CHECKPOINT_RESTORE`.
+    /// namespace with `clock_offsets`, `view`, and the ambient capability `CAP_CHECKPOINT_RESTORE`.
     /// It may execute any file, which never runs.
-    Spawn { pid: (i32, HostView), clock_offsets: ClockOffsets, channel: OwnedFd },
+    Spawn { pid: i32, view: HostView, clock_offsets: ClockOffsets, channel: OwnedFd },
     /// Pass it to [`ImageSource::push_reply`](crate::ImageSource::push_reply) before the next round.
     Reply(Vec<u8>),
     /// The relay's nonblocking ends of new connections. Do not use them before `Staged`.

@@ -161,7 +161,8 @@ impl Restorer {
             view,
             |view, channel| {
                 _ = input.events.send(TargetEvent::Spawn {
-                    pid: (root_pid, view),
+                    pid: root_pid,
+                    view,
                     clock_offsets: clocks,
                     channel,
                 })

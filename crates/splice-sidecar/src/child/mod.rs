@@ -151,7 +151,8 @@ impl Child {
     pub fn spawn_skeleton(
         arguments: ChildArguments,
         namespaces: Rc<Namespaces>,
-        (pid, view): (i32, splice_image::HostView),
+        pid: i32,
+        view: splice_image::HostView,
         clock_offsets_ns: [i64; 2],
         channel: BorrowedFd<'_>,
     ) -> Result<Self> {

@@ -139,11 +139,17 @@ impl MoveTarget {
     pub fn handle_events(&mut self, context: &mut Context, relays: &mut dyn Relays) -> Result {
         while let Some(event) = self.engine.poll_event() {
             match event {
-                TargetEvent::Spawn { pid, clock_offsets, channel } => {
+                TargetEvent::Spawn { pid, view, clock_offsets, channel } => {
                     let (arguments, namespaces) = (self.arguments.clone(), self.namespaces.clone());
                     let offsets = [clock_offsets.monotonic_ns, clock_offsets.boottime_ns];
-                    let child =
-                        Child::spawn_skeleton(arguments, namespaces, pid, offsets, channel.as_fd());
+                    let child = Child::spawn_skeleton(
+                        arguments,
+                        namespaces,
+                        pid,
+                        view,
+                        offsets,
+                        channel.as_fd(),
+                    );
                     self.child = Some(child.map_err(|error| format!("{error:#}"))?);
                 }
                 TargetEvent::Connected(sockets) => {
