@@ -1,5 +1,6 @@
 """UDP flows in the namespace lab: dialled addresses, forged sources and a stale gateway."""
 
+import contextlib
 import ipaddress
 import socket
 import struct
@@ -62,28 +63,44 @@ def test_forged_sources_displace_no_established_player(tmp_path: Path) -> None:
         assert gateway.read_gateway_metric("udp_flows") == MAX_UNCONFIRMED_FLOW_COUNT + 1
 
 
-def test_stale_gateway_gives_no_former_player_to_the_next_match(lab: Lab) -> None:
+def test_stale_gateway_gives_no_former_player_to_the_next_match(tmp_path: Path) -> None:
     url = f"--listen=udp://0.0.0.0:{PORT}"
-    lab.run_command("service", "create", "first", "--host=host-2", url, "--", *LEDGER_COMMAND)
-    with lab.enter_namespace("clients-1"):
-        stale_player, player, late_player, new_player, last_player = [
-            Player(lab.gateways[index].public_ip, PORT) for index in (0, 1, 0, 1, 0)
-        ]
-    with stale_player, player, late_player, new_player, last_player:
+    # The second match gets the port after a quarantine of about this duration.
+    idle_option = "--set=gateway.udp.idle_timeout_ms=5000"
+    with run_lab(tmp_path, idle_option) as lab, contextlib.ExitStack() as stack:
+        lab.run_command("service", "create", "first", "--host=host-2", url, "--", *LEDGER_COMMAND)
+
+        def create_player(gateway_index: int) -> Player:
+            with lab.enter_namespace("clients-1"):
+                return stack.enter_context(Player(lab.gateways[gateway_index].public_ip, PORT))
+
+        stale_player, player, late_player, unrecorded_player = map(create_player, (0, 1, 0, 0))
         stale_player.exchange(), player.exchange()
         lab.add_partition("--from=gateway-1", "--to=control")
+        unrecorded_player.exchange()
+        unrecorded_player.socket.connect((lab.gateways[1].public_ip, PORT))
+        former_players = stale_player, player, late_player, unrecorded_player
+        for it in stale_player, player:
+            stack.enter_context(it.keep_sending())
         lab.run_command("service", "delete", "first")
+        # `late_player` first dials while the stale map still names the first match.
+        for it in late_player, unrecorded_player:
+            stack.enter_context(it.keep_sending())
         lab.run_command("service", "create", "second", url, "--", *LEDGER_COMMAND)
 
+        def join_second_match(gateway_index: int) -> bool:
+            reply = create_player(gateway_index).probe(0.5)
+            return reply is not None and reply.service == "second"
+
         def check_isolation() -> bool:
-            # `late_player` first dials while the stale map still names the first match.
-            replies = [it.probe() for it in (stale_player, player, late_player)]
+            replies = [it.probe() for it in former_players]
             assert {reply.service for reply in replies if reply} <= {"first"}
-            assert new_player.exchange().total == new_player.sequence
+            wait_until(lambda: join_second_match(1), "a new player's reply")
             return count_drops(lab.gateways[0], "former_owner") >= 10
 
         for _ in range(5):
             assert not check_isolation()
         lab.heal_partitions()
         wait_until(check_isolation, "the gateway to catch up")
-        assert last_player.exchange().service == "second"
+        wait_until(lambda: join_second_match(0), "a new player's reply at the first gateway")
+        assert check_isolation()
