@@ -71,7 +71,11 @@ impl Connection {
     pub fn receive_line(&mut self) -> String {
         let mut buffer = [0; 16 << 10];
         while !self.output.contains(&b'\n') {
-            let length = self.socket.read(&mut buffer).unwrap();
+            // A tracer blocks `SIGCHLD` while it starts a thread, so that signal can wake this one.
+            let length = match self.socket.read(&mut buffer) {
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
+                result => result.unwrap(),
+            };
             assert!(length > 0, "the program closed the connection");
             self.output.extend(&buffer[..length]);
         }
