@@ -4,7 +4,8 @@ Found by an independent tester, a model. A crashed service stayed down, and a ho
 
 **Cause.** Only a trial failed a program, and a trial begins at the activation.
 
-**Fix.** A canary that cannot start or restore the state fails its program. Any other abort does not, because a veto says nothing about it.
+**Fix.** A canary that cannot start or restore the state fails its program. So does one that dies at its activation, whose source now resumes:
+the first version of this fix missed that. Any other abort does not, because a veto says nothing about it.
 Without any operation, a restart or departure whose untried program has failed to start prefers a kept copy next. That start is not withheld: a
 database that is down would otherwise keep the service down for good on hosts without a copy.
 

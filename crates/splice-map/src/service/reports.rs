@@ -305,11 +305,8 @@ impl ServiceRecord {
             InstanceRole::NextReplica => _ = self.fail_next_replica(&reason, cluster),
             InstanceRole::Candidate | InstanceRole::Probe | InstanceRole::SpareTarget => {
                 let epoch = instance.first_placement.epoch;
-                let is_starting =
-                    |it: &super::InstanceRecord| it.id() == instance_id && it.pid.is_none();
-                if cluster.is_version_6() && self.get_successor().is_some_and(is_starting) {
-                    self.record_unstartable_program();
-                }
+                // A target that is ready may still die in its restore, or at its activation.
+                self.record_unstartable_program(epoch, cluster);
                 self.abandon_target(epoch, reason, cluster);
             }
             InstanceRole::Retiring => {}

@@ -159,6 +159,7 @@ impl ServiceRecord {
             if !self.recovery.start_failure_hosts.contains(&instance.host) {
                 self.recovery.start_failure_hosts.push(instance.host.clone());
             }
+            self.record_unstartable_program(epoch, cluster);
         }
         self.withdraw_target(epoch, reason, cluster);
     }

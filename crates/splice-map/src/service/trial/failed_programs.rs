@@ -114,11 +114,16 @@ impl ServiceRecord {
         Vec::from_iter(forbidden.chain(unstartable).collect::<BTreeSet<_>>())
     }
 
-    /// Records that the successor has failed to start. If its program was an untried one, the next
-    /// start that no operator has requested prefers a kept copy. It is not withheld without one,
-    /// because the program may not be at fault.
-    pub(in crate::service) fn record_unstartable_program(&mut self) -> Option<()> {
-        let digest = self.get_successor()?.build.program_digest;
+    /// Records that the successor of `epoch` has failed before it held the service. If its program was
+    /// an untried one, the next start that no operator has requested prefers a kept copy. It is not
+    /// withheld without one, because the program may not be at fault.
+    pub(in crate::service) fn record_unstartable_program(
+        &mut self,
+        epoch: Epoch,
+        cluster: &Cluster,
+    ) -> Option<()> {
+        let successor = self.get_successor().filter(|it| it.first_placement.epoch == epoch);
+        let digest = successor.filter(|_| cluster.is_version_6())?.build.program_digest;
         let is_untried =
             ![self.revisions.running.program_digest, UNKNOWN_PROGRAM].contains(&digest);
         self.revisions.unstartable_digest = is_untried.then_some(digest);

@@ -122,6 +122,31 @@ fn program_whose_canary_cannot_start_is_failed() {
 }
 
 #[test]
+fn program_whose_canary_hangs_in_its_start_or_dies_in_its_grant_is_failed() {
+    for is_hung in [false, true] {
+        let mut fleet = Fleet::with_programs(1, None);
+        fleet.program_digest = Some(2);
+        fleet.start_operation(build_rollout());
+        for _ in 0..100_000 / TICK_MS {
+            fleet.tick();
+            for (host, instance) in fleet.list_instances() {
+                if !is_replaced(&instance) || instance.directive != Directive::Run {
+                    fleet.step_instance(&host, &instance);
+                } else if !is_hung {
+                    let source_id = fleet.get_holder("s0").instance_id;
+                    fleet.report(instance.instance_id, InstanceReport::Ready { pid: 1 });
+                    let grant = fleet.get_instance_view(source_id).route.unwrap().pending.unwrap();
+                    fleet.report_exit(instance.instance_id);
+                    fleet.report(source_id, build_abort(&grant, true));
+                }
+            }
+        }
+        assert_eq!(fleet.count_takeovers(), 0);
+        crash_holder(&mut fleet, "s0");
+    }
+}
+
+#[test]
 fn automatic_start_prefers_a_kept_copy_to_a_program_that_has_just_failed_to_start() {
     for is_terminating in [false, true] {
         let mut fleet = Fleet::with_programs(1, None);
