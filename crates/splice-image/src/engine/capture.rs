@@ -11,7 +11,6 @@ use super::clocks::FinalClocks;
 use super::descriptors::DescriptionId;
 use super::descriptors::detached::UnheldConnections;
 use super::descriptors::epoll::EpollReader;
-use super::descriptors::locks::check_mapped_locks;
 use super::descriptors::scan::{RelayedSockets, Scanner, get_fd_limit, read_close_on_exec_flags};
 use super::descriptors::table::Table;
 use super::descriptors::table::snapshot::Snapshot;
@@ -131,7 +130,6 @@ impl Capture<'_> {
             refusals if refusals.is_empty() => Ok(()),
             refusals => bail!(ImageError::Refused(refusals)),
         })?;
-        self.retry_refusals(|capture| check_mapped_locks(&list_processes(capture.program)))?;
         self.send_header()?;
         self.end_round();
         let sockets = loop {

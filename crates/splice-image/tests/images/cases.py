@@ -267,7 +267,9 @@ def case_blocked_calls() -> Case:
     ]
     yield
     os.write(writer, b"!")
-    assert libc.syscall(202, ctypes.byref(word), 129, 1) == 1
+    # The thread may not have restarted its wait yet.
+    while libc.syscall(202, ctypes.byref(word), 129, 1) != 1:
+        time.sleep(0.001)
     assert [join() for join in joins] == [1] * len(joins)
 
 

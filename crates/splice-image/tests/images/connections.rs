@@ -181,14 +181,3 @@ pub fn many_descriptions_of_one_inode_stay_distinct() {
     let expected = "[index + 1 + (index % 100 == 0) for index in range(12_000)]";
     assert_eq!(python.evaluate(&format!("list(map(os.eventfd_read, fds)) == {expected}")), "True");
 }
-
-pub fn lock_that_only_a_mapping_holds_refuses() {
-    let mut python = Python::start();
-    python.evaluate(
-        "(file := open('locked', 'w+b'), file.truncate(1), fcntl.flock(file, fcntl.LOCK_EX))",
-    );
-    python.evaluate("libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)");
-    python.evaluate("file.close()");
-    let error = python.host.try_move(Fault::None, &mut |_| {}).unwrap_err();
-    assert!(error.to_string().contains("locked, which it has mapped and closed"), "{error}");
-}
