@@ -9,12 +9,20 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, run_dev_cluster, wait_until
+from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
 from forwarded_server import NOBODY_ID, EvaluatingClient, build_evaluating_command
 
 STARTUP = "import fcntl, mmap, tempfile; from pathlib import Path"
-# Arguments: the host's directory, the mount point of its disk, and the agent's command.
-MOUNT_SCRIPT = 'mount --bind "$1/tmp" /tmp && mount --bind "$1/disk" "$2" && shift 2 && exec "$@"'
+# Arguments: the host's directory, the mount point of its disk, the `splice` binary, and the agent's
+# command. A binary below `/tmp` stays visible.
+MOUNT_SCRIPT = """
+set -e
+case "$3" in /tmp/*) mkdir -p "$1${3%/*}" && touch "$1$3" && mount --bind "$3" "$1$3" ;; esac
+mount --rbind "$1/tmp" /tmp
+mount --bind "$1/disk" "$2"
+shift 3
+exec "$@"
+"""
 # Arguments: the host's name, and the agent's command.
 SET_HOST_NAME = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"']
 # A declared file directly in a temporary directory makes the server use the host's directories.
@@ -121,7 +129,11 @@ def start_separate_hosts(is_root: bool = False) -> Iterator[SeparateHosts]:
             for name in "", "tmp", "disk":
                 create_public_directory(directory / agent.name / name)
             agent.kill()
-            paths = [str(directory / agent.name), str(hosts.disk_path)]
+            paths = [
+                str(directory / agent.name),
+                str(hosts.disk_path),
+                os.path.realpath(SPLICE_BINARY),
+            ]
             agent.command[:0] = [*unshare, "sh", "-c", MOUNT_SCRIPT, "sh", *paths, *prefix]
             agent.command[:0] = [*SET_HOST_NAME, agent.name] if is_root else []
             cluster.restart_node(agent)
