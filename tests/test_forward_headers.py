@@ -104,23 +104,32 @@ def test_each_http1_request_names_its_client(
             assert json.loads(read_response(reader)[1]) == expected
 
 
-@pytest.fixture(scope="module")
-def host_ports(cluster: Cluster) -> dict[str, int]:
-    ports = {scheme: cluster.allocate_port() for scheme in ("tcp", "tls")}
-    urls = [f"--listen={scheme}://0.0.0.0:{port}" for scheme, port in ports.items()]
-    options = [*urls, "--env=SPLICE_NAMESPACES=off"]
-    cluster.run_command("service", "create", "host", *options, "--", *build_command("http"))
-    return ports
-
-
-@pytest.mark.parametrize(("scheme", "http_scheme"), [("tcp", "http"), ("tls", "https")])
-def test_server_without_namespaces_gets_no_claim_on_a_raw_url(
-    cluster: Cluster, host_ports: dict[str, int], scheme: str, http_scheme: str
+@pytest.mark.parametrize(
+    ("scheme", "query", "namespaces"),
+    [
+        ("tcp", "", "off"),
+        ("tls", "", "off"),
+        ("tcp", "", "on"),
+        ("tls", "", "on"),
+        ("wss", "?alpn=game/1", "on"),
+    ],
+)
+def test_server_gets_no_claim_on_a_raw_url(
+    cluster: Cluster, scheme: str, query: str, namespaces: str
 ) -> None:
-    address = cluster.gateways[0].public_ip, host_ports[scheme]
+    port, http_scheme = cluster.allocate_port(), "http" if scheme == "tcp" else "https"
+    options = [
+        f"--listen={scheme}://0.0.0.0:{port}{query}",
+        f"--env=SPLICE_NAMESPACES={namespaces}",
+    ]
+    cluster.run_command("service", "create", f"raw-{port}", *options, "--", *build_command("http"))
+    address = cluster.gateways[0].public_ip, port
     client = socket.create_connection(address, SOCKET_TIMEOUT_S, (CLIENT_IP, 0))
-    if scheme == "tls":
-        client = cluster.create_tls_context().wrap_socket(client, server_hostname="localhost")
+    if scheme != "tcp":
+        context = cluster.create_tls_context()
+        if query:
+            context.set_alpn_protocols(["game/1"])
+        client = context.wrap_socket(client, server_hostname="localhost")
     claims = "".join(f"{name}: {value}\r\n" for name, value in CLAIMS.items())
     head = f"POST / HTTP/1.1\r\nHost: localhost\r\n{claims}"
     requests = [

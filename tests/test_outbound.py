@@ -3,6 +3,8 @@
 import contextlib
 import hashlib
 import json
+import os
+import signal
 import socket
 import struct
 import time
@@ -13,11 +15,19 @@ from typing import Any
 
 import pytest
 
-from cluster import OLDEST_BINARY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from cluster import (
+    OLDEST_BINARY,
+    SPLICE_BINARY,
+    Cluster,
+    is_process_running,
+    run_dev_cluster,
+    wait_until,
+)
 from forwarded_server import (
     TIMEOUT_S,
     EvaluatingClient,
     build_evaluating_command,
+    find_server_pid,
     run_unprivileged_cluster,
 )
 from gateway_upgrade import create_upgrader
@@ -292,6 +302,57 @@ def test_final_save_reaches_the_destination(cluster: Cluster, destination: Desti
             move_service(cluster, "saving")
             saved = executor.submit(lambda: peer.makefile("rb").read())
         assert saved.result(TIMEOUT_S) == b"saved" * 200_000
+
+
+FILL_SOCKET = (
+    "def fill_socket():\n"
+    "    outbound.settimeout(0.5); byte_count = 0\n"
+    "    try:\n"
+    "        while True: byte_count += outbound.send(bytes(1 << 16))\n"
+    "    except TimeoutError: return byte_count\n"
+)
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_last_output_reaches_a_destination_that_is_behind(
+    cluster: Cluster, destination: Destination, is_listed: bool
+) -> None:
+    name, command = f"behind-{int(is_listed)}", build_evaluating_command(startup=FILL_SOCKET)
+    options = [f"--outbound={destination.text}"] * is_listed
+    with EvaluatingClient(create_server(cluster, name, command, *options)) as client:
+        peer = destination.open_connection(client)
+        byte_count = client.evaluate("fill_socket()")
+    pid = find_server_pid(cluster, name)
+    with ThreadPoolExecutor() as executor:
+        deletion = executor.submit(cluster.run_command, "service", "delete", name)
+        wait_until(lambda: not is_process_running(pid), "the server's exit")
+        # The destination is further behind than the 2 s that follow a crash.
+        time.sleep(3)
+        assert len(peer.makefile("rb").read()) == byte_count
+        deletion.result()
+
+
+def test_killed_sidecar_resets_a_direct_connection(
+    cluster: Cluster, destination: Destination
+) -> None:
+    with open_client(cluster, "killed", destination, "--outbound=none") as client:
+        peer = destination.open_connection(client)
+        destination.exchange_bytes(client, peer)
+        os.kill(cluster.get_holder("killed")["pid"], signal.SIGKILL)
+        with pytest.raises(ConnectionResetError):
+            peer.recv(9)
+
+
+def test_aborted_upload_ends_with_a_reset_after_a_move(
+    cluster: Cluster, destination: Destination
+) -> None:
+    linger = "socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0)"
+    with open_client(cluster, "aborted", destination, startup=FILL_SOCKET) as client:
+        peer = destination.open_connection(client)
+        client.execute(f"fill_socket(); outbound.setsockopt({linger}); outbound.close()")
+        move_service(cluster, "aborted")
+        with pytest.raises(ConnectionResetError):
+            peer.makefile("rb").read()
 
 
 def test_forced_rollout_starts_its_target_with_movable_connections(

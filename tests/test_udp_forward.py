@@ -1,6 +1,9 @@
 """Unmodified UDP servers behind `splice sidecar --forward`."""
 
 import ast
+import contextlib
+import os
+import signal
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -10,7 +13,7 @@ from typing import Any
 import pytest
 
 from cluster import Cluster, run_dev_cluster, wait_until
-from forwarded_server import NO_NAMESPACES, SYSTEM_PYTHON, run_unprivileged_cluster
+from forwarded_server import NO_NAMESPACES, SYSTEM_PYTHON, find_server_pid, run_unprivileged_cluster
 from lab import Lab
 from sidecar_commands import wrap_in_sidecar
 from udp_clients import TIMEOUT_S, Player, run_players
@@ -88,6 +91,8 @@ def test_only_other_peers_get_datagrams_from_the_host(tmp_path: Path) -> None:
         for peer in former_player, master:
             peer.bind(("127.0.0.1", 0))
             peer.settimeout(TIMEOUT_S)
+        # Even a former player in this list gets nothing.
+        cluster.run_command("service", "update", "game", "--outbound-resettable=127.0.0.0/8")
         former_player.sendto(b"request", address)
         assert former_player.recvfrom(100)[1] == address
         wait_until(
@@ -100,6 +105,74 @@ def test_only_other_peers_get_datagrams_from_the_host(tmp_path: Path) -> None:
         former_player.setblocking(False)
         with pytest.raises(BlockingIOError):
             former_player.recv(100)
+
+
+def test_peer_without_a_flow_gets_datagrams_of_the_port_only_if_listed(cluster: Cluster) -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as player, socket.socket(type=player.type) as master:
+        for peer in player, master:
+            peer.bind(("127.0.0.1", 0))
+            peer.settimeout(TIMEOUT_S)
+        # As after a restart of a server that stores its players.
+        addresses = [player.getsockname(), master.getsockname()]
+        command = build_command(startup=f"for it in {addresses}: server.sendto(b'news', it)")
+        options = [
+            f"--listen=udp://0.0.0.0:{cluster.allocate_port()}",
+            "--outbound-resettable={}:{}".format(*master.getsockname()),
+        ]
+        cluster.run_command("service", "create", "stored", *options, "--", *command)
+        assert master.recv(100) == b"news"
+        player.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            player.recv(100)
+
+
+def test_reply_leaves_from_the_port_that_the_client_has_dialled(cluster: Cluster) -> None:
+    addresses = [(cluster.gateways[0].public_ip, cluster.allocate_port()) for _ in range(2)]
+    urls = [f"--listen=udp://0.0.0.0:{port}" for _, port in addresses]
+    cluster.run_command("service", "create", "ports", *urls, "--", *build_command())
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        client.settimeout(TIMEOUT_S)
+        for address in addresses:
+            client.sendto(b"=time.sleep(0.3) or %d" % address[1], address)
+        for _ in addresses:
+            reply, (_, port) = client.recvfrom(100)
+            assert int(reply) == port
+
+
+def test_no_datagram_is_dropped_while_many_players_wait(cluster: Cluster) -> None:
+    command = build_command(startup="sizes = []")
+    address = create_server(cluster, "waiting", command)[0]
+    with contextlib.ExitStack() as stack:
+        players = [stack.enter_context(Player(*address)) for _ in range(300)]
+        for player in players:
+            player.exchange()
+        pid = find_server_pid(cluster, "waiting")
+        os.kill(pid, signal.SIGSTOP)
+        stack.callback(os.kill, pid, signal.SIGCONT)
+        with Player(*create_server(cluster, "witness", build_command())[0]) as witness:
+            for player in players:
+                player.socket.send(b"=sizes.append(len(request))".ljust(16_000))
+                # The gateway has read that datagram, so its socket does not overflow.
+                witness.exchange()
+        os.kill(pid, signal.SIGCONT)
+        with Player(*address) as reader:
+            wait_until(lambda: evaluate(reader, "len(sizes)") == len(players), "all datagrams")
+
+
+def test_unread_socket_of_one_player_stalls_no_other(cluster: Cluster) -> None:
+    startup = "server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1); sockets = []"
+    address = create_server(cluster, "unread", build_command(startup=startup))[0]
+    with Player(*address) as blocked, Player(*address) as other:
+        connect = (
+            "sockets.append(it := socket.socket(type=server.type)), "
+            "it.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1), "
+            "it.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096), "
+            "it.bind((ip, port)), it.connect(client)"
+        )
+        evaluate(blocked, connect)
+        for _ in range(100):
+            blocked.socket.send(bytes(1000))
+            other.exchange()
 
 
 def test_tcp_client_waits_for_a_server_that_binds_udp_first(cluster: Cluster) -> None:

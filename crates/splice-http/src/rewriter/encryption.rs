@@ -28,8 +28,11 @@ impl TlsCheck {
     /// Fails if a lenient TLS server could begin a handshake with the input.
     pub fn check_input(&self) -> io::Result<()> {
         match self.0[..] {
-            // A record of any type, with a valid length.
-            [0x14..=0x17, 3, _, 0..=0x48, _, _]
+            // A record of any type, with a valid length. A short one of SSL 3.0 must begin a handshake,
+            // because its header is also a little-endian length, such as MongoDB's.
+            [0x14..=0x17, 3, 1..=0xff, 0..=0x48, _, _]
+            | [0x14..=0x17, 3, 0, 1..=0x48, _, _]
+            | [0x16, 3, 0, 0, 0, 0x16]
             // Go ignores the version of a record with a ClientHello or a warning.
             | [0x15..=0x16, 0..0x10, _, 0..=0x48, _, 1]
             // OpenSSL accepts a ClientHello in the format of SSL 2.

@@ -71,6 +71,14 @@ enum Position {
     Headers(Vec<u8>),
     /// The rest of a raw stream in which the server may find requests, although the rewriter cannot.
     Ambiguous(ClaimScanner),
+    /// A body of known length, which a server that does not read it would parse as the next request.
+    /// `line` is its first line, until that is classified.
+    UncheckedBody {
+        remaining_len: u64,
+        line: Option<StartLine>,
+        scanner: ClaimScanner,
+        has_upgrade: bool,
+    },
 }
 
 impl Position {
@@ -96,11 +104,6 @@ impl RequestRewriter {
     /// withholds bytes only after a valid request line.
     pub fn for_raw_stream(origin: ClientOrigin) -> Self {
         Self { position: Position::create_start_line(false), is_raw: true, ..Self::new(origin) }
-    }
-
-    /// Rewrites only HTTP/2, and so never withholds the bytes of another protocol.
-    pub fn for_http2(origin: ClientOrigin) -> Self {
-        Self { position: Position::Preface(0), ..Self::new(origin) }
     }
 
     /// Makes a stream fail if it starts with a TLS handshake.
@@ -148,7 +151,8 @@ impl RequestRewriter {
                 let Some(len) = find_end(input, HEAD_ENDS, &mut self.scanned_len)? else {
                     return Ok(None);
                 };
-                return self.rewrite_head(&input[..len], output).map(|()| Some(len));
+                let (head, rest) = input.split_at(len);
+                return self.rewrite_head(head, rest, output).map(|()| Some(len));
             }
             Position::StartLine { line, scanner, follows_request } => {
                 scanner.check_byte(input[0])?;
@@ -171,11 +175,32 @@ impl RequestRewriter {
                 let Some(len) = len else { return Ok(None) };
                 let head = [request_line, &input[..len]].concat();
                 self.scanned_len = 0;
-                return self.rewrite_head(&head, output).map(|()| Some(len));
+                return self.rewrite_head(&head, &input[len..], output).map(|()| Some(len));
             }
             Position::Ambiguous(scanner) => {
                 input.iter().try_for_each(|&byte| scanner.check_byte(byte))?;
                 input.len()
+            }
+            Position::UncheckedBody { remaining_len, line, scanner, has_upgrade } => {
+                let (mut len, mut is_harmless) = (0, false);
+                for &byte in input.iter().take(*remaining_len as usize) {
+                    // The first line is no header.
+                    if let (Err(error), None) = (scanner.check_byte(byte), &line) {
+                        return Err(error);
+                    }
+                    len += 1;
+                    if let Some(kind) = line.as_mut().and_then(|line| line.push_byte(byte)) {
+                        *line = None;
+                        is_harmless = matches!(kind, StartLineKind::OtherProtocol);
+                        break;
+                    }
+                }
+                *remaining_len -= len as u64;
+                if is_harmless || *remaining_len == 0 {
+                    let (body, has_upgrade) = (Body::Length(*remaining_len), *has_upgrade);
+                    self.position = self.get_body_position(body, has_upgrade);
+                }
+                len
             }
             // Some servers merge trailers into the headers.
             Position::Body(Body::Line(LineKind::Trailer, _)) => {
@@ -252,7 +277,17 @@ impl RequestRewriter {
         Ok(Some(unchanged_len))
     }
 
-    fn rewrite_head(&mut self, head: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+    fn get_body_position(&self, body: Body, has_upgrade: bool) -> Position {
+        match body {
+            Body::Length(_) if !has_upgrade && !self.is_raw => Position::End,
+            // WebSocket frames need no scan, like any stream that starts as another protocol.
+            Body::Length(0) if has_upgrade && self.is_raw => Position::create_start_line(false),
+            body => Position::Body(body),
+        }
+    }
+
+    /// `rest` is the input after `head` that has arrived so far.
+    fn rewrite_head(&mut self, head: &[u8], rest: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
         let lines = Vec::from_iter(list_lines(head));
         let mut headers = vec![EMPTY_HEADER; lines.len()];
         let mut request = httparse::Request::new(&mut headers);
@@ -262,13 +297,16 @@ impl RequestRewriter {
             return Err(create_error("the head of an HTTP request is malformed"));
         };
         let body = parse_request_body(request.version, request.headers).map_err(create_error)?;
-        let should_close = may_hide_request(request.method.unwrap_or_default(), &body);
+        let should_close = may_hide_request(request.method.unwrap_or_default(), &body, rest);
         let has_upgrade = list_values(request.headers, "upgrade").next().is_some();
         self.position = match body {
             // A tunnel stays unchanged. A server that opens none closes the connection.
             _ if self.is_raw && request.method == Some("CONNECT") => Position::End,
-            Body::Length(_) if !has_upgrade && !self.is_raw => Position::End,
-            body => Position::Body(body),
+            Body::Length(remaining_len @ 1..) if !should_close => {
+                let (line, scanner) = Default::default();
+                Position::UncheckedBody { remaining_len, line: Some(line), scanner, has_upgrade }
+            }
+            body => self.get_body_position(body, has_upgrade),
         };
         if !self.is_raw {
             output.extend_from_slice(request_line);
@@ -323,9 +361,15 @@ fn detect_protocol(input: &[u8]) -> Option<Position> {
 /// Returns whether a server could parse the bytes after the head as another request.
 ///
 /// The gateway takes status 200 after `CONNECT` for a tunnel, but many servers answer any method
-/// with it. Some do not read the body of a method that normally has none.
-fn may_hide_request(method: &str, body: &Body) -> bool {
-    method == "CONNECT" || matches!(method, "GET" | "HEAD" | "OPTIONS") && !body.is_complete()
+/// with it. Some do not read the body of a method that normally has none. Any handler may leave a
+/// body unread, which matters if its start in `rest` is a request line.
+fn may_hide_request(method: &str, body: &Body, rest: &[u8]) -> bool {
+    let mut line = StartLine::default();
+    let len = if let Body::Length(len) = *body { len as usize } else { 0 };
+    let kind = rest.iter().take(len).find_map(|&byte| line.push_byte(byte));
+    matches!(kind, Some(StartLineKind::Request(_)))
+        || method == "CONNECT"
+        || matches!(method, "GET" | "HEAD" | "OPTIONS") && !body.is_complete()
 }
 
 fn is_valid_field(line: &[u8]) -> bool {

@@ -93,7 +93,7 @@ fn expanded_blocks_are_returned_in_bounded_steps() {
     let entry = [&b"\x40\x01a\x7f\x81\x1e"[..], &[b'b'; 3968]].concat();
     append_frame(&mut input, HEADERS, END_HEADERS, 1, &entry);
     (0..20).for_each(|_| append_frame(&mut input, HEADERS, END_HEADERS, 1, &[0xbe; 60]));
-    let rewriter = RequestRewriter::for_http2(create_origin("::1", true));
+    let rewriter = RequestRewriter::for_raw_stream(create_origin("::1", true));
     assert_eq!(decode_blocks(&rewrite_input(rewriter, &input, usize::MAX).unwrap()).len(), 21);
 }
 
@@ -104,8 +104,7 @@ fn other_protocol_passes_unchanged_and_at_once() {
         for (rewriter, input) in [
             (RequestRewriter::new(origin), &b"\x10\x0c\0\x04MQTT"[..]),
             (RequestRewriter::new(origin), b"PING\r\n"),
-            (RequestRewriter::for_http2(origin), b"PRI"),
-            (RequestRewriter::for_http2(origin), b"PUT / HTTP/1.1\r\nX-Real-IP: 1\r\n"),
+            (RequestRewriter::for_raw_stream(origin), b"PRI"),
         ] {
             assert_eq!(rewrite_input(rewriter, input, step_len).unwrap(), input);
         }
@@ -238,7 +237,7 @@ fn claim_after_an_invalid_request_line_is_refused() {
 
 #[test]
 fn tls_is_refused_in_each_form_and_other_binary_protocols_pass() {
-    let cases: [(&[u8], bool); 8] = [
+    let cases: [(&[u8], bool); 9] = [
         (b"\x16\x03\x01\x02\x00\x01\x00", false),
         (b"\x16\x00\x00\x02\x00\x01\x00", false),
         (b"\x15\x03\x03\x00\x02\x01\x5a", false),
@@ -246,6 +245,7 @@ fn tls_is_refused_in_each_form_and_other_binary_protocols_pass() {
         // Minecraft, MongoDB, memcached and MQTT.
         (b"\x16\x00\xff\x05\x0fmc.example.test", true),
         (b"\x16\x01\x00\x00\x07\x00\x00\x00", true),
+        (b"\x16\x03\x00\x00\x07\x00\x00\x00", true),
         (b"\x80\x00\x00\x03\x00\x00\x00\x00", true),
         (b"\x10\x0c\x00\x04MQTT", true),
     ];
@@ -254,6 +254,29 @@ fn tls_is_refused_in_each_form_and_other_binary_protocols_pass() {
             let rewriter = RequestRewriter::for_raw_stream(create_origin("192.0.2.1", false));
             let output = rewrite_input(rewriter.refuse_tls(), input, step_len);
             assert_eq!(output.ok().as_deref(), should_pass.then_some(input), "{input:?}");
+        }
+    }
+}
+
+#[test]
+fn claim_in_a_body_that_starts_as_a_request_closes_or_resets_the_connection() {
+    let claim = "GET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n";
+    let create_request =
+        |body: &str| format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    for create_rewriter in [RequestRewriter::new, RequestRewriter::for_raw_stream] {
+        let rewrite_request = |body: &str, step_len| {
+            let rewriter = create_rewriter(create_origin("::1", false));
+            let output = rewrite_input(rewriter, create_request(body).as_bytes(), step_len);
+            output.ok().map(|it| String::from_utf8(it).unwrap())
+        };
+        let output = rewrite_request(claim, usize::MAX).unwrap();
+        assert!(output.contains("Connection: close") && output.ends_with(claim), "{output}");
+        assert_eq!(rewrite_request(claim, 1), None);
+        assert_eq!(rewrite_request(&format!("\r\n{claim}"), 1), None);
+        for step_len in STEP_LENS {
+            let body = format!("--boundary\r\n\r\n{claim}");
+            let output = rewrite_request(&body, step_len).unwrap();
+            assert!(!output.contains("Connection: close") && output.ends_with(&body), "{output}");
         }
     }
 }

@@ -37,7 +37,11 @@ const INHERITED_SETTINGS: [&str; 5] = [
 ];
 /// A move's pause carries the buffers of every slow client, and loopback needs no large ones.
 /// A restore can exceed `tcp_notsent_lowat`, so whatever a program has queued fits again.
-const FIXED_SETTINGS: [(&str, &str); 4] = [
+/// A connection that has a SYN cookie is reset if the accept queue is full. The relays of one
+/// client address would fill the port range with `TIME_WAIT` sockets.
+const FIXED_SETTINGS: &[(&str, &str)] = &[
+    ("ipv4/tcp_syncookies", "0"),
+    ("ipv4/tcp_tw_reuse", "1"),
     ("ipv4/ip_unprivileged_port_start", "0"),
     ("ipv4/tcp_notsent_lowat", "131072"),
     ("ipv4/tcp_rmem", "4096 131072 524288"),
@@ -63,6 +67,14 @@ impl SocketFactory {
         }
         Ok(socket)
     }
+}
+
+/// Makes the connection of the transparent `socket` to the program's own address reach the listener
+/// on `loopback_ip`, which must be transparent too.
+pub fn redirect_to_loopback(socket: &Socket, loopback_ip: IpAddr) -> io::Result<()> {
+    // The mark is the listener's address. IPv6 has only one on loopback.
+    let ip = if let IpAddr::V4(ip) = loopback_ip { ip } else { Ipv4Addr::LOCALHOST };
+    socket.set_mark(u32::from_ne_bytes(ip.octets()))
 }
 
 /// Returns whether a socket of the program, if it has one at `ip`, takes precedence over the host's.

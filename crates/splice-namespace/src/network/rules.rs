@@ -126,6 +126,16 @@ fn list_verdict_rules(has_ipv6: bool) -> Vec<Rule> {
             .add_integer(1, family)
             .add_integer(2, NFT_REG_1)
             .add_integer(3, libc::NFT_REG_2);
+        // See `redirect_to_loopback`.
+        let rule = (match_tcp(Rule::default()).match_byte(libc::NFT_META_NFPROTO, family))
+            .load_meta(libc::NFT_META_MARK)
+            .compare(NFT_CMP_EQ, &Ipv4Addr::LOCALHOST.octets()[..1]);
+        let rule = match family {
+            NFPROTO_IPV4 => rule,
+            _ => rule.set_register(NFT_REG_1, encode_value(address)),
+        };
+        let redirect = Attributes::default().add_integer(1, family).add_integer(2, NFT_REG_1);
+        rules.push(rule.add_expression("tproxy", redirect).accept());
         let rule = match_tcp(match_verdict(Verdict::Divert))
             .match_byte(libc::NFT_META_NFPROTO, family)
             .set_register(NFT_REG_1, encode_value(address))

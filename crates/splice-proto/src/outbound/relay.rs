@@ -268,10 +268,13 @@ impl Relay {
         now: Instant,
     ) -> Step {
         let is_finished = self.has_input_ended && self.output_state == OutputState::Finished;
+        // No keepalive probe ends the wait of a detached relay for the other end's FIN.
+        let is_orphan = self.has_input_ended && matches!(self.socket, SocketState::Detached { .. });
         let (end, remaining_bytes) = match (self.abort_cause, self.socket_failure) {
             (Some(cause), Some(_)) => return Step::Never(cause),
             (None, Some(_)) if is_finished => return Step::Never(LegEnd::Finished),
             (None, Some(failure)) => (failure, usize::from(!self.has_input_ended)),
+            (None, None) if !is_finished && is_orphan => (LegEnd::ProgramReset, 1),
             (None, None) if !is_finished => return Step::AfterEvent,
             (cause, None) => (
                 cause.filter(|_| !is_finished).unwrap_or(LegEnd::Finished),
@@ -304,5 +307,55 @@ fn classify_error(error: &io::Error) -> LegEnd {
         | io::ErrorKind::BrokenPipe
         | io::ErrorKind::NotConnected => LegEnd::DestinationReset,
         _ => LegEnd::DestinationTimeout,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::outbound::{GatewayContact, Keepalive, SessionId};
+
+    /// A detached relay has no socket.
+    struct EmptyNetwork;
+
+    impl Network for EmptyNetwork {
+        fn connect(&mut self, _: SocketKey, _: SocketAddr) -> io::Result<()> {
+            unreachable!()
+        }
+        fn dial_gateway(&mut self, _: SocketKey, _: &GatewayContact) -> io::Result<()> {
+            unreachable!()
+        }
+        fn poll_connected(&mut self, _: SocketKey) -> io::Result<bool> {
+            unreachable!()
+        }
+        fn read(&mut self, _: SocketKey, _: &mut [u8]) -> io::Result<Option<usize>> {
+            unreachable!()
+        }
+        fn write(&mut self, _: SocketKey, _: &[u8]) -> io::Result<usize> {
+            unreachable!()
+        }
+        fn finish(&mut self, _: SocketKey) -> io::Result<()> {
+            unreachable!()
+        }
+        fn count_unacknowledged_bytes(&mut self, _: SocketKey) -> usize {
+            0
+        }
+        fn set_keepalive(&mut self, _: SocketKey, _: Keepalive) {}
+        fn rename(&mut self, _: SocketKey, _: SocketKey) {}
+        fn close(&mut self, _: SocketKey, _: bool) {}
+        fn draw_session_id(&mut self) -> SessionId {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any start time will do")]
+    fn detached_relay_ends_without_the_fin_of_its_destination() {
+        let (address, start_time) = ("192.0.2.1:80".parse().unwrap(), Instant::now());
+        let mut relay = Relay::new(address, address, SocketState::Detached { is_reset: false });
+        relay.has_input_ended = true;
+        let mut check_end = |now| relay.check_end(&mut EmptyNetwork, SocketKey::Standby(0), 0, now);
+        assert!(matches!(check_end(start_time), Step::At(_)));
+        assert!(matches!(check_end(start_time + RESET_TIMEOUT), Step::Never(LegEnd::ProgramReset)));
     }
 }

@@ -48,10 +48,7 @@ impl ForwardArguments {
         self.trusted_proxies.iter().any(|network| network.contains(&ip))
     }
 
-    /// Returns `None` if `client` is a trusted proxy, or if its stream needs no rewrite.
-    ///
-    /// A server without namespaces or a PROXY header sees its host as the peer, and may take that
-    /// for a trusted proxy. So it must get no client's claim on any URL.
+    /// Returns `None` if `client` is a trusted proxy.
     pub(super) fn create_rewriter(
         &self,
         info: &ClientInfo,
@@ -63,17 +60,13 @@ impl ForwardArguments {
             ClientOrigin { ip, has_tls: !matches!(info.protocol, Scheme::Ws | Scheme::Tcp) };
         match info.protocol {
             _ if self.is_trusted_proxy(ip) => None,
-            Scheme::Ws | Scheme::Wss => Some(RequestRewriter::new(origin)),
-            _ if !has_namespaces && !self.proxy_protocol => {
-                let rewriter = RequestRewriter::for_raw_stream(origin);
-                Some(if self.must_refuse_encryption(client) {
-                    rewriter.refuse_tls()
-                } else {
-                    rewriter
-                })
+            Scheme::Ws => Some(RequestRewriter::new(origin)),
+            // The gateway does not split a connection whose URL has its own ALPN identifier.
+            Scheme::Wss => Some(RequestRewriter::for_raw_stream(origin)),
+            _ if !has_namespaces && !self.proxy_protocol && self.must_refuse_encryption(client) => {
+                Some(RequestRewriter::for_raw_stream(origin).refuse_tls())
             }
-            Scheme::Tls => Some(RequestRewriter::for_http2(origin)),
-            _ => None,
+            _ => Some(RequestRewriter::for_raw_stream(origin)),
         }
     }
 }

@@ -18,7 +18,10 @@ use super::{
     host_address::HostAddress,
     listener::ListenerCheck,
 };
-use crate::network::socket_table::{SocketEntry, SocketTable};
+use crate::network::{
+    avoid_loopback,
+    socket_table::{SocketEntry, SocketTable},
+};
 
 /// How long TCP clients wait for the listener of a server that has bound only its UDP port so far.
 const TCP_START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -151,10 +154,7 @@ impl Connector {
                         table.list_listeners(self.address.port()).map_err(io::Error::other)?,
                     ),
                 };
-                let (source, destination) =
-                    select_addresses(client, listeners, Some(self.address.ip()))
-                        .ok_or(io::ErrorKind::ConnectionRefused)?;
-                (open_namespace_socket(sockets, source)?, destination)
+                open_namespace_socket(sockets, client, listeners, Some(self.address.ip()))?
             }
             ServerNetwork::Host { check, host_address, .. } => {
                 open_host_socket(self.address, Type::STREAM, client, check, host_address)?
@@ -187,12 +187,24 @@ fn open_host_socket(
     Ok((socket, destination.unwrap_or(address.ip())))
 }
 
-/// Returns a non-blocking socket in the child's namespace that has the address `source`.
-pub(crate) fn open_namespace_socket(sockets: &SocketFactory, source: IpAddr) -> io::Result<Socket> {
+/// Returns a non-blocking socket for `client` in the child's namespace, and the IP at which it reaches
+/// one of `listeners`.
+pub(crate) fn open_namespace_socket(
+    sockets: &SocketFactory,
+    client: Client,
+    listeners: &[SocketEntry],
+    configured_ip: Option<IpAddr>,
+) -> io::Result<(Socket, IpAddr)> {
+    let (source, destination) = select_addresses(client, listeners, configured_ip)
+        .ok_or(io::ErrorKind::ConnectionRefused)?;
     let domain = Domain::for_address((source, 0).into());
     let socket = sockets.create_transparent_socket(domain, Type::STREAM, None, Verdict::Deliver)?;
     bind_source(&socket, source)?;
-    Ok(socket)
+    let destination = match client {
+        Client::Local(_) => destination,
+        Client::Remote(_) => avoid_loopback(&socket, destination, listeners)?,
+    };
+    Ok((socket, destination))
 }
 
 /// Leaves the choice of the port to `connect`, which can reuse more ports than `bind`.

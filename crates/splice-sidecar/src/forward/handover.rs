@@ -12,6 +12,7 @@ use super::{
 use crate::image::{
     Header, MoveSource, MoveTarget, RefusalMonitor, Relays, RestoredServer, WAKE_KEY,
 };
+use crate::network::check_exposed_address;
 
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -110,6 +111,7 @@ impl Forwarder {
         let isolation = self.check_image_support().map_err(|cause| {
             MoveRefusal(format!("the target's host cannot restore the server, because {cause}"))
         })?;
+        self.arguments.exposed_addresses.iter().try_for_each(|&it| check_exposed_address(it))?;
         // The skeleton repeats a `connect` in progress, which must not leave before the activation.
         isolation.host_relay.direct().pause_admission();
         let (arguments, namespaces) = (self.child_arguments.clone(), isolation.namespaces.clone());
@@ -125,6 +127,7 @@ impl Forwarder {
         let restored = std::task::ready!(target.poll_restore(context, &mut self.relays))?;
         if let Some(RestoredServer { header, child, program }) = restored {
             child.register_exit(context)?;
+            isolation.host_relay.set_client_port(header.address.port());
             let namespaces = &isolation.namespaces;
             self.server =
                 Some(Server::for_namespaces(child, Some(program), header.address, namespaces)?);

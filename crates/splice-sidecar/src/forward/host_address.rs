@@ -5,6 +5,8 @@ use std::{
     net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket},
 };
 
+use crate::network::list_interface_ips;
+
 /// Destinations whose routes name an address of the host. A service's own address would vanish
 /// in a readdress.
 pub(super) struct HostAddress {
@@ -49,13 +51,4 @@ fn find_source(destination: SocketAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind(if destination.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
     socket.connect(destination)?;
     Ok(socket.local_addr()?.ip())
-}
-
-fn list_interface_ips() -> Vec<IpAddr> {
-    let addresses = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|it| it.address);
-    let convert = |address: nix::sys::socket::SockaddrStorage| match address.as_sockaddr_in() {
-        Some(address) => Some(address.ip().into()),
-        None => address.as_sockaddr_in6().map(|address| address.ip().into()),
-    };
-    addresses.filter_map(convert).collect()
 }

@@ -136,12 +136,8 @@ impl Forwarder {
     fn spawn_server(&mut self) -> Result<&mut Server> {
         let (arguments, isolation) = (self.child_arguments.clone(), self.isolation.as_ref().ok());
         let control_addresses = &self.launch.control_addresses;
-        Ok(self.server.insert(Server::spawn(
-            arguments,
-            self.address,
-            isolation,
-            control_addresses,
-        )?))
+        let server = Server::spawn(arguments, self.address, isolation, control_addresses)?;
+        Ok(self.server.insert(server))
     }
 
     fn check_descriptor_limit(&self) -> io::Result<()> {
@@ -242,8 +238,17 @@ impl Service for Forwarder {
         let is_running = self.end_handover();
         self.relays.clear();
         if let Some(Server { child, .. }) = self.server.as_mut().filter(|_| is_running) {
+            let deadline = Instant::now() + child.get_save_timeout();
             child.terminate_group();
             child.finish_stop(reason, child.get_save_timeout());
+            // The restart after a crash does not wait. Status 0 or SIGTERM may follow a final save.
+            let has_crashed = self.flush_deadline.is_some() && !child.has_succeeded();
+            if let Ok(isolation) = &mut self.isolation
+                && !has_crashed
+                && reason != StopReason::Moved
+            {
+                isolation.host_relay.extend_flush(deadline);
+            }
         } else {
             publish_save_timeout(Duration::ZERO);
         }

@@ -79,6 +79,7 @@ impl Server {
             let connector = Connector::for_host(address, child.pid(), control_addresses);
             return Ok(Self { child, program: None, connector });
         };
+        isolation.host_relay.set_client_port(address.port());
         let (child, program) = isolation.spawn_child(arguments, ("PORT", &port))?;
         Self::for_namespaces(child, program, address, namespaces)
     }

@@ -155,6 +155,7 @@ impl MoveSource {
         }
         self.outbound.resume();
         self.direct.resume_admission();
+        self.dns_queries.resume_requests();
     }
 
     /// Returns whether another instance may have the program's latest state.
@@ -211,6 +212,10 @@ impl MoveSource {
 
     /// Waits for the connections that are older than the move, and then briefly for all others.
     fn poll_direct_connections(&mut self, context: &mut Context) -> Poll<Result> {
+        if self.admission_pause_time.is_none() && !self.dns_queries.defer_requests(self.start_time)
+        {
+            return Poll::Pending;
+        }
         let is_forced = context.is_move_forced();
         let (elapsed_time, min_age, timeout) = match self.admission_pause_time {
             None => {

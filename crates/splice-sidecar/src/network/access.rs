@@ -23,6 +23,8 @@ pub(crate) struct Access {
     pub credentials: Credentials,
     pub outbound: OutboundView,
     pub is_move_target: bool,
+    /// The private address of the service's holder.
+    pub holder_address: Option<SocketAddr>,
     /// No gateway starts a session for the final save, and no later instance needs a fence.
     is_service_deleted: bool,
     /// It comes from the SDK, which also renews the credentials.
@@ -98,6 +100,7 @@ fn publish_access(
             owner,
             credentials: credentials.clone(),
             is_move_target: launch.is_move_target,
+            holder_address: view.route.as_ref().and_then(|it| Some(it.holder?.private_address)),
             outbound: previous.as_ref().map_or(&view.outbound, |it| &it.outbound).clone(),
             is_service_deleted: view.is_service_deleted
                 || previous.is_some_and(|it| it.is_service_deleted),

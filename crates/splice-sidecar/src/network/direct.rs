@@ -58,6 +58,8 @@ struct Shared {
 #[derive(Default)]
 struct Table {
     entries: Slab<(Peer, Instant)>,
+    /// The keys of the relays whose host socket may still lack output of the child.
+    uploading_keys: BTreeSet<usize>,
     is_admission_paused: bool,
 }
 
@@ -76,12 +78,16 @@ impl DirectConnections {
         Vec::from_iter(peers.collect::<BTreeSet<_>>())
     }
 
-    /// Like [`Self::list_peers`], without those that the operator has declared resettable.
+    /// Like [`Self::list_peers`], without those that the operator has declared resettable, and
+    /// without the clients of exposed ports, whose address ends with a move anyway.
     pub fn list_blocking_peers(&self, min_age: Duration) -> Vec<Peer> {
         let (mut peers, access) = (self.list_peers(min_age), get_access());
         let resettable = access.as_ref().map_or(&[][..], |it| &it.outbound.resettable);
-        peers.retain(|peer| {
-            !matches!(*peer, Peer::Destination(it) | Peer::BoundDestination(it) | Peer::Datagrams(it) if is_listed(resettable, it))
+        peers.retain(|peer| match *peer {
+            Peer::Destination(it) | Peer::BoundDestination(it) | Peer::Datagrams(it) => {
+                !is_listed(resettable, it)
+            }
+            Peer::Exposed(_) => false,
         });
         peers
     }
@@ -108,9 +114,9 @@ impl DirectConnections {
         self.0.reset_requested.notify_waiters();
     }
 
-    pub(super) fn wait_until_closed(&self, timeout: Duration) {
-        let deadline = Instant::now() + timeout;
-        while !self.0.table.lock().entries.is_empty() && Instant::now() < deadline {
+    /// Waits until the host's kernel has the last output of the child, which has exited.
+    pub(super) fn wait_for_uploads(&self, deadline: Instant) {
+        while !self.0.table.lock().uploading_keys.is_empty() && Instant::now() < deadline {
             thread::sleep(POLL_INTERVAL);
         }
     }
@@ -150,7 +156,11 @@ impl Registration {
 
     /// Relays bytes, half-closes and resets in both directions.
     pub async fn relay_bytes(self, mut child: TcpStream, mut host: TcpStream) {
-        let result = self.run_until_reset(copy_both_directions(&mut child, &mut host)).await;
+        let table = &self.connections.0.table;
+        table.lock().uploading_keys.insert(self.key);
+        let finish_upload = || _ = table.lock().uploading_keys.remove(&self.key);
+        let copy = copy_both_directions(&mut child, &mut host, finish_upload);
+        let result = self.run_until_reset(copy).await;
         for socket in [child, host].iter().filter(|_| result.is_err()) {
             let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
         }
@@ -159,7 +169,9 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.connections.0.table.lock().entries.remove(self.key);
+        let mut table = self.connections.0.table.lock();
+        table.entries.remove(self.key);
+        table.uploading_keys.remove(&self.key);
     }
 }
 
@@ -207,7 +219,14 @@ impl fmt::Display for Peer {
     }
 }
 
-async fn copy_both_directions(child: &mut TcpStream, host: &mut TcpStream) -> io::Result<()> {
+async fn copy_both_directions(
+    child: &mut TcpStream,
+    host: &mut TcpStream,
+    finish_upload: impl FnOnce(),
+) -> io::Result<()> {
+    // Until its FIN is queued, the sidecar's exit must reset a connection, and not end it cleanly.
+    child.set_zero_linger()?;
+    host.set_zero_linger()?;
     SockRef::from(&*host).set_tcp_keepalive(&KEEPALIVE)?;
     // A child that has closed its socket resets a probe, which ends the wait for the peer's FIN.
     SockRef::from(&*child).set_tcp_keepalive(&KEEPALIVE)?;
@@ -229,6 +248,7 @@ async fn copy_both_directions(child: &mut TcpStream, host: &mut TcpStream) -> io
             }
         }
     }
+    finish_upload();
     if !has_download_ended {
         tokio::select! {
             result = download => result?,
@@ -254,10 +274,11 @@ async fn copy_bytes(
         }
         buffer.clear();
     }
-    if reader_error.get() == Some(io::ErrorKind::ConnectionReset) {
-        return Err(io::ErrorKind::ConnectionReset.into());
+    // Only `EPIPE` says that the peer's FIN has preceded the failure.
+    if let Some(kind) = reader_error.get().filter(|&kind| kind != io::ErrorKind::BrokenPipe) {
+        return Err(kind.into());
     }
     // This fails only after a reset, which the opposite direction reports.
     let _ = writer.shutdown().await;
-    Ok(())
+    SockRef::from(writer.as_ref()).set_linger(None)
 }

@@ -44,7 +44,12 @@ impl Query {
         let is_query = matches!(payload, [_, _, 0..8, _, 0, 1, 0, 0, 0, 0, ..])
             && payload.len() <= MAX_QUERY_BYTES
             && Message::from_vec(payload).is_ok();
-        is_query.then(|| Self { flow, payload: payload.into(), age: Duration::ZERO })
+        is_query.then(|| Self::new(flow, payload))
+    }
+
+    /// An image also carries, in this form, the datagrams that its source has not sent.
+    pub(super) fn new(flow: Flow, payload: &[u8]) -> Self {
+        Self { flow, payload: payload.into(), age: Duration::ZERO }
     }
 }
 

@@ -2,15 +2,28 @@
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::spawn_local,
     time::sleep,
 };
 
-use super::{Network, RETRY_INTERVAL, direct::Peer, socket_table::SocketTable};
-use crate::forward::{Client, open_namespace_socket, select_addresses};
+use super::{Network, RETRY_INTERVAL, access::get_access, direct::Peer, socket_table::SocketTable};
+use crate::forward::{Client, open_namespace_socket};
+
+/// Fails on a move's target if another program has `address`, and would answer for the service.
+pub(crate) fn check_exposed_address(address: SocketAddr) -> Result<(), String> {
+    // On the holder's own machine, it is the holder that has the port.
+    let is_holder_local = (get_access().and_then(|access| access.holder_address))
+        .is_some_and(|holder| std::net::UdpSocket::bind((holder.ip(), 0)).is_ok());
+    match std::net::TcpListener::bind(address) {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse && !is_holder_local => {
+            Err(format!("another program on the target's host has the --expose address {address}"))
+        }
+        _ => Ok(()),
+    }
+}
 
 pub(super) async fn serve_port(network: Arc<Network>, address: SocketAddr) {
     let listener = bind_listener(address).await;
@@ -63,8 +76,6 @@ async fn relay_client(
 fn open_socket(network: &Network, port: u16, peer: SocketAddr) -> Result<(TcpSocket, SocketAddr)> {
     let listeners = SocketTable::open(Some(&network.sockets))?.list_listeners(port)?;
     let client = Client::new(peer.ip(), true);
-    let (source, destination) =
-        select_addresses(client, &listeners, None).context("the server does not listen there")?;
-    let socket = open_namespace_socket(&network.sockets, source)?;
+    let (socket, destination) = open_namespace_socket(&network.sockets, client, &listeners, None)?;
     Ok((TcpSocket::from_std_stream(socket.into()), SocketAddr::new(destination, port)))
 }

@@ -13,8 +13,11 @@ mod dns_queries;
 mod exposed;
 mod gateways;
 mod injector;
+mod loopback;
 mod outbound_tcp;
 mod outbound_udp;
+mod own_address;
+mod udp_peers;
 
 use std::{
     io,
@@ -39,13 +42,16 @@ pub(crate) use self::{
     access::{publish_view, wait_for_access},
     direct::{DirectConnections, Peer},
     dns_queries::Query,
+    exposed::check_exposed_address,
     gateways::{GatewayConnections, OutboundSource, OutboundTarget},
     injector::Injector,
+    loopback::avoid_loopback,
+    own_address::list_interface_ips,
 };
 use self::{outbound_tcp::TcpOutbound, outbound_udp::UdpOutbound};
 use crate::forward::is_reserved_address;
 
-/// How long the child's last output may take to leave the host after its exit.
+/// How long the child's last output may take to leave the host, unless it has a save timeout.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait after an error that may persist, such as a full descriptor table.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,15 +63,19 @@ pub(crate) struct HostRelay {
     direct: DirectConnections,
     gateways: GatewayConnections,
     requests: mpsc::UnboundedSender<Request>,
+    flush_deadline: Option<Instant>,
 }
 
-/// Carries the child's unanswered DNS queries through a move.
+/// Carries the child's unanswered DNS queries, and the datagrams that a move defers, through it.
 pub(crate) struct DnsQueries(mpsc::UnboundedSender<Request>);
 
 enum Request {
     ExposePort(SocketAddr),
     ListQueries { freeze_time: Instant, reply: std::sync::mpsc::Sender<Vec<Query>> },
     RepeatQueries(Vec<Query>),
+    DeferRequests { move_start_time: Instant, reply: std::sync::mpsc::Sender<bool> },
+    ResumeRequests,
+    SetClientPort(u16),
 }
 
 /// What the thread's tasks share.
@@ -106,7 +116,7 @@ impl HostRelay {
                 splice_node::exit_process(1);
             }
         })?;
-        Ok(Self { direct, gateways, requests })
+        Ok(Self { direct, gateways, requests, flush_deadline: None })
     }
 
     pub fn direct(&self) -> &DirectConnections {
@@ -122,6 +132,16 @@ impl HostRelay {
         let _ = self.requests.send(Request::ExposePort(address));
     }
 
+    /// Names the port to which the UDP clients of the service send. Call it before the child starts.
+    pub fn set_client_port(&self, port: u16) {
+        let _ = self.requests.send(Request::SetClientPort(port));
+    }
+
+    /// Lets the drop wait until `deadline` for destinations that are behind the child's last output.
+    pub fn extend_flush(&mut self, deadline: Instant) {
+        self.flush_deadline = Some(deadline);
+    }
+
     pub fn dns_queries(&self) -> DnsQueries {
         DnsQueries(self.requests.clone())
     }
@@ -135,6 +155,18 @@ impl DnsQueries {
         receiver.recv_timeout(REQUEST_TIMEOUT).context("cannot list the program's DNS queries")
     }
 
+    /// Returns whether no UDP socket of the child awaits a first answer, which a move would lose.
+    /// Datagrams to new peers may then wait for the target, or for [`Self::resume_requests`].
+    pub fn defer_requests(&self, move_start_time: Instant) -> bool {
+        let (reply, receiver) = std::sync::mpsc::channel();
+        let _ = self.0.send(Request::DeferRequests { move_start_time, reply });
+        receiver.recv_timeout(REQUEST_TIMEOUT).unwrap_or(false)
+    }
+
+    pub fn resume_requests(&self) {
+        let _ = self.0.send(Request::ResumeRequests);
+    }
+
     pub fn repeat_queries(&self, queries: Vec<Query>) {
         let _ = self.0.send(Request::RepeatQueries(queries));
     }
@@ -142,8 +174,12 @@ impl DnsQueries {
 
 impl Drop for HostRelay {
     fn drop(&mut self) {
-        self.direct.wait_until_closed(FLUSH_TIMEOUT);
-        self.gateways.close_sessions(FLUSH_TIMEOUT);
+        let get_deadline = || {
+            let deadline = Instant::now() + FLUSH_TIMEOUT;
+            self.flush_deadline.map_or(deadline, |it| it.max(deadline))
+        };
+        self.direct.wait_for_uploads(get_deadline());
+        self.gateways.close_sessions(get_deadline());
     }
 }
 
@@ -175,14 +211,8 @@ async fn relay_packets(
     };
     loop {
         tokio::select! {
-            readiness = queue.readable() => match relay_packet() {
-                Ok(()) => {}
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => readiness?.clear_ready(),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot receive a packet of the child");
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-            },
+            // The client port must be known before the child's first packet.
+            biased;
             request = requests.recv() => match request {
                 None => return Ok(()),
                 Some(Request::ExposePort(address)) => {
@@ -194,6 +224,19 @@ async fn relay_packets(
                 }
                 Some(Request::RepeatQueries(queries)) => {
                     queries.iter().for_each(|query| udp.repeat_query(query));
+                }
+                Some(Request::DeferRequests { move_start_time, reply }) => {
+                    let _ = reply.send(udp.defer_requests(move_start_time));
+                }
+                Some(Request::ResumeRequests) => udp.resume_requests(),
+                Some(Request::SetClientPort(port)) => udp.set_client_port(port),
+            },
+            readiness = queue.readable() => match relay_packet() {
+                Ok(()) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => readiness?.clear_ready(),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot receive a packet of the child");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
                 }
             },
         }

@@ -7,7 +7,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::HashMap,
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -32,6 +32,7 @@ use super::{
     convert_error,
     direct::Peer,
     get_chosen_ip,
+    own_address::is_own_address,
     socket_table::SocketTable,
 };
 use crate::forward::is_reserved_address;
@@ -57,7 +58,10 @@ enum Route {
     /// The child itself listens there.
     Internal,
     /// Through a gateway if the operator has listed the destination, and otherwise from the host.
-    External,
+    /// With `is_listening`, the child has the port too, and may name itself by its host's address.
+    External {
+        is_listening: bool,
+    },
     Rejected(Verdict),
 }
 
@@ -103,9 +107,9 @@ impl TcpOutbound {
         match self.select_route(flow.destination) {
             Route::Internal => self.network.send_verdict(id, Verdict::Deliver),
             Route::Rejected(verdict) => self.network.send_verdict(id, verdict),
-            Route::External => {
+            Route::External { is_listening } => {
                 self.attempts.borrow_mut().insert(flow, None);
-                spawn_local(self.clone().relay_connection(id, flow));
+                spawn_local(self.clone().relay_connection(id, flow, is_listening));
             }
         }
     }
@@ -117,13 +121,12 @@ impl TcpOutbound {
         let ip = destination.ip();
         let is_listening =
             destination.port() != DIVERT_PORT && listeners.iter().any(|it| it.accepts_ip(ip));
-        // A wildcard listener also has the host's addresses, by which a program may name itself.
-        if is_listening && (is_internal_address(ip) || UdpSocket::bind((ip, 0)).is_ok()) {
+        if is_listening && is_internal_address(ip) {
             Route::Internal
         } else if is_reserved_address(ip) {
             Route::Rejected(Verdict::Refuse)
         } else {
-            Route::External
+            Route::External { is_listening }
         }
     }
 
@@ -149,13 +152,15 @@ impl TcpOutbound {
         }
     }
 
-    async fn relay_connection(self: Rc<Self>, id: PacketId, flow: Flow) {
+    async fn relay_connection(self: Rc<Self>, id: PacketId, flow: Flow, is_listening: bool) {
         let view = async {
             self.wait_for_view().await;
             Ok(())
         };
         if self.run_until_abandoned(flow, ABANDONMENT_CHECK_INTERVAL, view).await.is_err() {
             self.network.send_verdict(id, Verdict::Discard);
+        } else if is_listening && is_own_address(flow.destination).await {
+            self.network.send_verdict(id, Verdict::Deliver);
         } else if get_access().is_some_and(|access| access.is_carried(flow.destination))
             && get_chosen_ip(flow.source).is_none()
         {

@@ -1,6 +1,6 @@
 //! The datagrams that the child sends, name resolution included.
 //!
-//! Each socket of the child gets one socket on the host, which any peer may answer.
+//! Each socket of the child gets one socket on the host, which only its peers may answer.
 
 use std::{
     cell::{Cell, RefCell},
@@ -17,6 +17,7 @@ use std::{
 use socket2::SockRef;
 use splice_io::socket::set_integer_option;
 use splice_namespace::network::Verdict;
+use splice_proto::outbound::is_listed;
 use tokio::{
     io::Interest,
     net::UdpSocket,
@@ -25,11 +26,14 @@ use tokio::{
 };
 
 use super::{
-    Flow, Injector, Network, convert_error,
+    Flow, Injector, Network,
+    access::{get_access, watch_access},
+    convert_error,
     direct::{Peer, Registration},
     dns_queries::{Query, QueryTable},
     get_chosen_ip,
     socket_table::SocketTable,
+    udp_peers::UdpPeers,
 };
 use crate::forward::is_reserved_address;
 
@@ -38,6 +42,13 @@ const DNS_PORT: u16 = 53;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Nothing reports that the child has closed a socket.
 const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const FIRST_SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a move waits for the answer to a socket's first request. A StatsD daemon sends none.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a request that is younger than the move. Further ones wait meanwhile.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Further datagrams are sent, although a move would lose their answers.
+const MAX_DEFERRED_COUNT: usize = 1024;
 /// A further socket replaces the least recently used one.
 const MAX_MAPPING_COUNT: usize = 1024;
 const MAX_DATAGRAM_BYTES: usize = 0xffff;
@@ -49,6 +60,13 @@ pub(super) struct UdpOutbound {
     queries: RefCell<QueryTable>,
     injector: RefCell<Injector>,
     buffer: RefCell<Vec<u8>>,
+    /// From shortly before a move's pause: the first requests, which the target will send.
+    deferred_requests: RefCell<Option<Vec<Query>>>,
+    /// The port to which the service's UDP clients send.
+    client_port: Cell<Option<u16>>,
+    /// The datagrams from `client_port` that wait for the first view.
+    early_datagrams: RefCell<Vec<Query>>,
+    has_warned_of_drop: Cell<bool>,
 }
 
 struct Mapping {
@@ -56,11 +74,14 @@ struct Mapping {
     socket: UdpSocket,
     use_time: Cell<Instant>,
     is_only_dns: Cell<bool>,
+    peers: RefCell<UdpPeers>,
 }
 
 /// The sender of a datagram that the child has received.
 enum Sender {
     Resolver,
+    /// The socket has not sent to it, so its datagram is dropped.
+    Unknown,
     Other(SocketAddr),
 }
 
@@ -74,21 +95,111 @@ impl UdpOutbound {
             queries: RefCell::default(),
             injector,
             buffer,
+            deferred_requests: RefCell::default(),
+            client_port: Cell::default(),
+            early_datagrams: RefCell::default(),
+            has_warned_of_drop: Cell::default(),
         }
     }
 
     /// Sends `payload` from the host, and returns the verdict on the child's packet.
     pub fn send(self: &Rc<Self>, flow: Flow, payload: &[u8]) -> Verdict {
-        self.send_datagram(flow, payload, Query::parse(flow, payload))
+        let query = Query::parse(flow, payload);
+        if query.is_none()
+            && (self.may_reach_client(flow, payload) || self.defer_request(flow, payload))
+        {
+            return Verdict::Discard;
+        }
+        self.send_datagram(flow, payload, query)
+    }
+
+    pub fn set_client_port(self: &Rc<Self>, port: u16) {
+        self.client_port.set(Some(port));
+        let outbound = self.clone();
+        spawn_local(async move {
+            let _ = watch_access().wait_for(Option::is_some).await;
+            outbound.early_datagrams.take().iter().for_each(|it| outbound.repeat_query(it));
+        });
+    }
+
+    /// A server may remember a client for longer than any flow or sidecar exists. A datagram from
+    /// the host would reveal the host to that client, and bypass the gateway's limits.
+    ///
+    /// Before the first view, it keeps a copy of the datagram.
+    fn may_reach_client(&self, flow: Flow, payload: &[u8]) -> bool {
+        if self.client_port.get() != Some(flow.source.port()) {
+            return false;
+        }
+        let Some(access) = get_access() else {
+            let mut datagrams = self.early_datagrams.borrow_mut();
+            if datagrams.len() < MAX_DEFERRED_COUNT {
+                datagrams.push(Query::new(flow, payload));
+            }
+            return true;
+        };
+        let is_dropped = access.outbound.has_udp_url && !is_resettable(flow.destination);
+        if is_dropped && !self.has_warned_of_drop.replace(true) {
+            tracing::warn!(
+                "dropping a datagram from the server's port to {0}, which has no flow; if that is \
+                 no client, `splice service update NAME --outbound-resettable {0}` lets it pass",
+                flow.destination
+            );
+        }
+        is_dropped
+    }
+
+    /// See [`super::DnsQueries::defer_requests`].
+    pub fn defer_requests(&self, move_start_time: Instant) -> bool {
+        let (mut has_old_request, mut has_request) = (false, false);
+        for (mapping, _) in self.mappings.borrow().values() {
+            let peers = mapping.peers.borrow();
+            let awaited_requests = peers.iter_requests().filter(|&(peer, time)| {
+                let is_old = time < move_start_time;
+                time.elapsed() < if is_old { ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT }
+                    && !is_resettable(peer)
+            });
+            if let Some(time) = awaited_requests.map(|(_, time)| time).min()
+                && self.has_child_socket(mapping)
+            {
+                has_request = true;
+                has_old_request |= time < move_start_time;
+            }
+        }
+        if !has_old_request {
+            self.deferred_requests.borrow_mut().get_or_insert_default();
+        }
+        !has_request
+    }
+
+    pub fn resume_requests(self: &Rc<Self>) {
+        self.deferred_requests.take().iter().flatten().for_each(|it| self.repeat_query(it));
+    }
+
+    /// Returns whether the datagram waits for the end of a move.
+    fn defer_request(&self, flow: Flow, payload: &[u8]) -> bool {
+        let mut requests = self.deferred_requests.borrow_mut();
+        let Some(requests) = requests.as_mut().filter(|it| it.len() < MAX_DEFERRED_COUNT) else {
+            return false;
+        };
+        let is_deferred = !is_resettable(flow.destination)
+            && (self.mappings.borrow().get(&flow.source))
+                .is_none_or(|(it, _)| it.peers.borrow().is_first_request(flow.destination));
+        requests.extend(is_deferred.then(|| Query::new(flow, payload)));
+        is_deferred
     }
 
     pub fn repeat_query(self: &Rc<Self>, query: &Query) {
-        self.send_datagram(query.flow, &query.payload, Some(query.clone()));
+        match Query::parse(query.flow, &query.payload) {
+            Some(_) => self.send_datagram(query.flow, &query.payload, Some(query.clone())),
+            None => self.send(query.flow, &query.payload),
+        };
     }
 
-    /// See [`QueryTable::list_queries`].
+    /// Returns those of [`QueryTable::list_queries`], and the deferred requests.
     pub fn list_queries(&self, freeze_time: Instant) -> Vec<Query> {
-        self.queries.borrow().list_queries(freeze_time)
+        let mut queries = self.queries.borrow().list_queries(freeze_time);
+        queries.extend(self.deferred_requests.borrow().iter().flatten().cloned());
+        queries
     }
 
     fn send_datagram(self: &Rc<Self>, flow: Flow, payload: &[u8], query: Option<Query>) -> Verdict {
@@ -101,8 +212,15 @@ impl UdpOutbound {
             // The first attempt may only report the error of an earlier datagram.
             socket.send_to(payload, &flow.destination.into()).or_else(|error| {
                 self.report_errors(&mapping, &error);
+                // Only the kernel knows which addresses are broadcast addresses.
+                if error.raw_os_error() == Some(libc::EACCES) {
+                    socket.set_broadcast(true)?;
+                    mapping.peers.borrow_mut().accepts_all = true;
+                }
                 socket.send_to(payload, &flow.destination.into())
             })?;
+            let is_request = query.is_none();
+            mapping.peers.borrow_mut().record_output(flow.destination, is_request, Instant::now());
             match query {
                 Some(query) => self.queries.borrow_mut().add_query(query, Instant::now()),
                 None => mapping.is_only_dns.set(false),
@@ -129,6 +247,7 @@ impl UdpOutbound {
             socket: open_host_socket(child_address)?,
             use_time: Instant::now().into(),
             is_only_dns: true.into(),
+            peers: RefCell::default(),
         });
         let task = spawn_local(self.clone().relay_answers(mapping.clone()));
         mappings.insert(child_address, (mapping.clone(), task.abort_handle()));
@@ -173,13 +292,16 @@ impl UdpOutbound {
     }
 
     async fn wait_for_session_end(&self, mapping: &Mapping) {
-        let has_socket = || {
-            SocketTable::open(Some(&self.network.sockets))?
-                .has_udp_socket(mapping.child_address.port())
-        };
-        while mapping.use_time.get().elapsed() < IDLE_TIMEOUT && has_socket().unwrap_or(true) {
-            sleep(SESSION_CHECK_INTERVAL).await;
+        let mut interval = FIRST_SESSION_CHECK_INTERVAL;
+        while mapping.use_time.get().elapsed() < IDLE_TIMEOUT && self.has_child_socket(mapping) {
+            sleep(interval).await;
+            interval = SESSION_CHECK_INTERVAL.min(interval * 2);
         }
+    }
+
+    fn has_child_socket(&self, mapping: &Mapping) -> bool {
+        let table = SocketTable::open(Some(&self.network.sockets));
+        table.and_then(|it| it.has_udp_socket(mapping.child_address.port())).unwrap_or(true)
     }
 
     /// Returns `None` after an error or [`SESSION_CHECK_INTERVAL`].
@@ -195,8 +317,11 @@ impl UdpOutbound {
         let flags = rustix::net::RecvFlags::empty();
         let (byte_count, _, source) =
             rustix::net::recvfrom(&mapping.socket, &mut buffer[..], flags)?;
-        mapping.use_time.set(Instant::now());
         let source = SocketAddr::try_from(source.ok_or(io::ErrorKind::InvalidData)?)?;
+        if !mapping.peers.borrow_mut().admit_input(source, Instant::now()) {
+            return Ok(Sender::Unknown);
+        }
+        mapping.use_time.set(Instant::now());
         let flow = Flow { source, destination: mapping.child_address };
         self.injector.borrow_mut().inject_datagram(flow, &buffer[..byte_count], Verdict::Deliver);
         let is_answer =
@@ -215,6 +340,7 @@ impl UdpOutbound {
             socket.recv_from_with_flags(&mut [MaybeUninit::uninit()], libc::MSG_ERRQUEUE)
         {
             if let Some(destination) = destination.as_socket() {
+                mapping.peers.borrow_mut().admit_input(destination, Instant::now());
                 let flow = Flow { source: mapping.child_address, destination };
                 self.injector.borrow_mut().inject_datagram(flow, &[], convert_error(error));
             }
@@ -222,17 +348,19 @@ impl UdpOutbound {
     }
 }
 
-/// It has the child's port too, unless that is in use on the host.
+fn is_resettable(address: SocketAddr) -> bool {
+    get_access().is_some_and(|access| is_listed(&access.outbound.resettable, address))
+}
+
+/// Its port is random. The child's own would pass to the next service that has that private port.
 fn open_host_socket(child_address: SocketAddr) -> io::Result<UdpSocket> {
     let (wildcard_ip, level, option) = match child_address.is_ipv6() {
         true => (IpAddr::from(Ipv6Addr::UNSPECIFIED), libc::SOL_IPV6, libc::IPV6_RECVERR),
         false => (Ipv4Addr::UNSPECIFIED.into(), libc::SOL_IP, libc::IP_RECVERR),
     };
     let ip = get_chosen_ip(child_address).unwrap_or(wildcard_ip);
-    let addresses = [child_address.port(), 0].map(|port| SocketAddr::new(ip, port));
-    let socket = std::net::UdpSocket::bind(&addresses[..])?;
+    let socket = std::net::UdpSocket::bind((ip, 0))?;
     socket.set_nonblocking(true)?;
-    socket.set_broadcast(true)?;
     set_integer_option(socket.as_fd(), level, option, 1)?;
     UdpSocket::from_std(socket)
 }

@@ -80,7 +80,10 @@ impl SessionClient {
         if let SocketKey::Stream(id, stream) = key
             && let Some(relay) = self.wake_relay((id, stream))
         {
-            relay.socket = SocketState::Detached { is_reset };
+            // The pause has read an end of file if an earlier call had taken the socket's error.
+            let has_reset = (network.read(key, &mut [0]))
+                .is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionReset);
+            relay.socket = SocketState::Detached { is_reset: is_reset || has_reset };
             relay.restore_queues(Vec::new(), false, input);
             network.close(key, false);
         }

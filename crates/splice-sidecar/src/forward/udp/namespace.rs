@@ -1,7 +1,13 @@
 //! The flows of a server in its own network namespace. They need no socket: datagrams enter through
 //! a raw socket with the client's address, and replies leave through a netfilter queue.
 
-use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsFd, time::Duration};
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    io,
+    net::SocketAddr,
+    os::fd::AsFd,
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result};
 use rustc_hash::FxHashMap;
@@ -28,7 +34,7 @@ use crate::{
 /// Nothing reports that the server has read its socket.
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_TURN_REPLY_COUNT: usize = 1024;
-/// A flow is paused after one waiting datagram, so only very many flows reach this.
+/// A flow is paused after one waiting datagram, so only very many flows reach this. It pauses all input.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 
 pub(in crate::forward) struct NamespaceFlows {
@@ -39,11 +45,22 @@ pub(in crate::forward) struct NamespaceFlows {
     table: SocketTable,
     /// The server's sockets at the last query.
     server_sockets: Vec<SocketEntry>,
-    /// What each of those can still take, at least.
-    free_bytes: usize,
+    /// The connected sockets by their peer, and under `None` the least space of all others.
+    spaces: HashMap<Option<SocketAddr>, Space>,
+    /// The keys of `spaces` for which a datagram waits.
+    blocked_keys: HashSet<Option<SocketAddr>>,
+    is_input_paused: bool,
     /// The server is frozen, or about to be.
     is_suspended: bool,
     buffer: Vec<u8>,
+}
+
+/// What a socket of the server can still take, at least.
+#[derive(Clone, Copy)]
+struct Space {
+    free_bytes: usize,
+    /// An empty socket takes a datagram of any size.
+    is_empty: bool,
 }
 
 /// What moves with the server.
@@ -75,7 +92,9 @@ impl NamespaceFlows {
             replies,
             table: SocketTable::open(Some(sockets))?,
             server_sockets: Vec::new(),
-            free_bytes: 0,
+            spaces: HashMap::new(),
+            blocked_keys: HashSet::new(),
+            is_input_paused: false,
             is_suspended: !context.is_active(),
             buffer: Vec::new(),
         })
@@ -96,18 +115,21 @@ impl NamespaceFlows {
     }
 
     pub(super) fn relay_datagram(&mut self, context: &mut Context, id: ConnectionId, data: &[u8]) {
-        let Some(flow) = self.find_addresses(id) else { return };
-        self.state.players.record_input(id, flow.source);
+        let Some(flow) = self.find_addresses(context, id) else { return };
+        self.state.players.record_input(id, flow.source, context.now());
         let size = estimate_kernel_size(data);
-        if self.state.waiting_datagrams.is_empty() && self.reserve_space(size) {
-            self.injector.inject_datagram(flow, data, Verdict::Deliver);
-        } else if self.state.waiting_bytes + size <= MAX_WAITING_BYTES {
-            if self.state.waiting_datagrams.is_empty() && !self.is_suspended {
-                context.set_timer(FIRST_UDP_KEY.into(), SPACE_POLL_INTERVAL);
-            }
-            self.state.waiting_bytes += size;
-            self.state.waiting_datagrams.push_back((id, flow, data.to_vec().into()));
-            context.set_client_paused(id.into(), true);
+        if !self.is_suspended && self.reserve_space(flow, size, true) {
+            return self.injector.inject_datagram(flow, data, Verdict::Deliver);
+        }
+        if self.state.waiting_datagrams.is_empty() && !self.is_suspended {
+            context.set_timer(FIRST_UDP_KEY.into(), SPACE_POLL_INTERVAL);
+        }
+        self.state.waiting_bytes += size;
+        self.state.waiting_datagrams.push_back((id, flow, data.to_vec().into()));
+        context.set_client_paused(id.into(), true);
+        if self.state.waiting_bytes >= MAX_WAITING_BYTES {
+            self.is_input_paused = true;
+            context.set_input_paused(true);
         }
     }
 
@@ -117,14 +139,26 @@ impl NamespaceFlows {
         if self.is_suspended {
             return;
         }
-        while let Some((_, _, data)) = self.state.waiting_datagrams.front()
-            && let size = estimate_kernel_size(data)
-            && self.reserve_space(size)
-            && let Some((id, flow, data)) = self.state.waiting_datagrams.pop_front()
-        {
-            self.state.waiting_bytes -= size;
-            self.injector.inject_datagram(flow, &data, Verdict::Deliver);
-            context.set_client_paused(id.into(), false);
+        self.blocked_keys.clear();
+        let mut datagrams = std::mem::take(&mut self.state.waiting_datagrams);
+        if !datagrams.is_empty() {
+            // No query may follow a blocked datagram, or a later one could overtake it.
+            self.query_sockets();
+        }
+        datagrams.retain(|(id, flow, data)| {
+            let size = estimate_kernel_size(data);
+            let has_space = self.reserve_space(*flow, size, false);
+            if has_space {
+                self.state.waiting_bytes -= size;
+                self.injector.inject_datagram(*flow, data, Verdict::Deliver);
+                context.set_client_paused((*id).into(), false);
+            }
+            !has_space
+        });
+        self.state.waiting_datagrams = datagrams;
+        if self.is_input_paused && self.state.waiting_bytes <= MAX_WAITING_BYTES / 2 {
+            self.is_input_paused = false;
+            context.set_input_paused(false);
         }
         if has_more_replies || !self.state.waiting_datagrams.is_empty() {
             let delay = if has_more_replies { Duration::ZERO } else { SPACE_POLL_INTERVAL };
@@ -170,7 +204,7 @@ impl NamespaceFlows {
     }
 
     /// Returns `None` while the server has no UDP socket on its port.
-    fn find_addresses(&mut self, id: ConnectionId) -> Option<Flow> {
+    fn find_addresses(&mut self, context: &Context, id: ConnectionId) -> Option<Flow> {
         let (origin @ (client, port), flow) = *self.state.flows.get(&id)?;
         if flow.is_some() {
             return flow;
@@ -180,33 +214,59 @@ impl NamespaceFlows {
         }
         let (source_ip, destination_ip) =
             select_addresses(client, &self.server_sockets, Some(self.address.ip()))?;
-        let source = self.state.players.add_flow(id, origin, (source_ip, port).into());
+        let get_public_address = |id| context.connection_info(id).map(|info| info.public_address);
+        let (source, now) = ((source_ip, port).into(), context.now());
+        let source = self.state.players.add_flow(id, origin, source, get_public_address, now);
         let flow = Flow { source, destination: (destination_ip, self.address.port()).into() };
         self.state.flows.insert(id, (origin, Some(flow)));
         Some(flow)
     }
 
-    /// Returns whether the server's socket has `size` free bytes, and counts them as used.
-    fn reserve_space(&mut self, size: usize) -> bool {
-        if self.is_suspended {
+    /// Returns whether the socket that gets `flow` has `size` free bytes and no waiting datagram,
+    /// and counts the bytes as used.
+    fn reserve_space(&mut self, flow: Flow, size: usize, may_query: bool) -> bool {
+        let key = self.get_space_key(flow);
+        if self.blocked_keys.contains(&key) {
             return false;
         }
-        if self.free_bytes < size {
-            self.query_sockets();
+        match self.spaces.get_mut(&key) {
+            Some(space) if space.free_bytes >= size || space.is_empty => {
+                *space =
+                    Space { free_bytes: space.free_bytes.saturating_sub(size), is_empty: false };
+                true
+            }
+            _ if may_query => {
+                self.query_sockets();
+                self.reserve_space(flow, size, false)
+            }
+            Some(_) => {
+                self.blocked_keys.insert(key);
+                false
+            }
+            // The server has no socket for it, so the kernel drops it.
+            None => true,
         }
-        // An empty socket takes a datagram of any size.
-        let has_space =
-            self.free_bytes >= size || self.server_sockets.iter().all(|it| it.queued_bytes == 0);
-        self.free_bytes = self.free_bytes.saturating_sub(size);
-        has_space
+    }
+
+    fn get_space_key(&self, flow: Flow) -> Option<SocketAddr> {
+        Some(flow.source).filter(|&source| self.spaces.contains_key(&Some(source)))
     }
 
     fn query_sockets(&mut self) {
         self.server_sockets = self.table.list_udp_sockets(self.address.port()).unwrap_or_default();
-        // The last eighth is for other senders, and for a target whose kernel counts more.
-        let get_free_bytes =
-            |it: &SocketEntry| (it.buffer_bytes / 8 * 7).saturating_sub(it.queued_bytes) as usize;
-        self.free_bytes = self.server_sockets.iter().map(get_free_bytes).min().unwrap_or(0);
+        self.spaces.clear();
+        for SocketEntry { peer_address: peer, queued_bytes, buffer_bytes, .. } in
+            &self.server_sockets
+        {
+            // The last eighth is for other senders, and for a target whose kernel counts more.
+            let free_bytes = (buffer_bytes / 8 * 7).saturating_sub(*queued_bytes) as usize;
+            let key = (peer.port() != 0).then(|| (peer.ip().to_canonical(), peer.port()).into());
+            let space = self.spaces.entry(key).or_insert(Space { free_bytes, is_empty: true });
+            space.free_bytes = space.free_bytes.min(free_bytes);
+            space.is_empty &= *queued_bytes == 0;
+        }
+        let flows = self.state.waiting_datagrams.iter().map(|(_, flow, _)| *flow);
+        self.blocked_keys = flows.map(|flow| self.get_space_key(flow)).collect();
     }
 }
 

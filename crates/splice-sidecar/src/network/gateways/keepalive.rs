@@ -15,7 +15,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use splice_outbound::read_keepalive;
 use splice_proto::outbound::{Flow, Keepalive, SocketKey};
 
-use crate::network::{Network, socket_table::SocketTable};
+use crate::network::{Network, loopback::list_descendants, socket_table::SocketTable};
 
 /// A connection's options are first read after one to two of these.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -80,11 +80,4 @@ fn send_changed_options(
         }
     }
     Ok(())
-}
-
-fn list_descendants(process: &Process) -> Vec<Process> {
-    let tasks = process.tasks().into_iter().flatten().flatten();
-    let pids = tasks.flat_map(|task| task.children().unwrap_or_default());
-    let children = pids.filter_map(|pid| Process::new(pid as i32).ok());
-    children.flat_map(|child| list_descendants(&child).into_iter().chain([child])).collect()
 }

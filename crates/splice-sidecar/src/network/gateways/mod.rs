@@ -90,8 +90,7 @@ impl GatewayConnections {
     }
 
     /// Waits until the gateways have the last output of the child, which has exited.
-    pub(super) fn close_sessions(&self, timeout: Duration) {
-        let deadline = Instant::now() + timeout;
+    pub(super) fn close_sessions(&self, deadline: Instant) {
         self.0.lock().client.start_closing();
         while !self.0.inspect(|driver| driver.client.is_closed()) && Instant::now() < deadline {
             thread::sleep(POLL_INTERVAL);
