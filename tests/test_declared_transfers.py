@@ -122,9 +122,10 @@ def test_rollout_is_refused_while_a_send_waits_for_a_slow_client(service: Servic
 
 @pytest.mark.parametrize("service", ["asgi"], indirect=True)
 def test_subscription_that_is_not_repeated_closes_with_status_1012(service: Service) -> None:
+    assert service.deploy_revision("first") is None
     subscriber, other = service.connect_client(), service.connect_client()
     with run_redis() as url:
-        assert send_request(subscriber, url) == "undeclared 1 1 1"
+        assert send_request(subscriber, url) == "first 1 1 1"
         assert service.deploy_revision("second") is None
         with pytest.raises(ConnectionClosed, match="received 1012"):
             subscriber.recv(TIMEOUT_S)

@@ -1,15 +1,23 @@
 """A restore changes nothing that is alive, unless the operator forces it."""
 
+import contextlib
 import os
 import shutil
 import signal
+import ssl
+import time
 import urllib.error
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
 
-from cluster import run_dev_cluster, run_splice, wait_until
+from cluster import Cluster, run_dev_cluster, run_splice, wait_until
+from forwarded_server import build_evaluating_command, create_tcp_service
+from test_move_hooks import Bank
 from test_recovery import connect_to_new_service
+
+SHUTDOWN_PATH = "/v1/agent/shutdown-status"
 
 
 def test_restore_keeps_live_settings_until_it_is_forced(tmp_path: Path) -> None:
@@ -72,6 +80,40 @@ def test_holders_and_revocations_outlast_stale_gateways_and_lost_disks(tmp_path:
         assert "is revoked" in run_splice(*former_status, check=False).stderr
 
 
+def start_empty_control(cluster: Cluster, directory: Path) -> None:
+    [control], [gateway] = cluster.control_nodes, cluster.gateways
+    nodes = [f"--control={control.ip}", f"--gateway={gateway.ip}", f"--host={cluster.agents[0].ip}"]
+    run_splice("init", f"--directory={directory}", *nodes)
+    shutil.rmtree(Path(control.config_file).with_name("run"))
+    shutil.rmtree(control.data_directory)
+    shutil.copytree(directory / "nodes/control-1/data", control.data_directory)
+    cluster.restart_node(control)
+
+
+def test_abort_is_repeated_for_a_restored_cluster(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1", "--gateways=1") as cluster:
+        bank, backup_file = Bank(cluster, "python", tmp_path), str(tmp_path / "backup")
+        bank.start_service("slow_drain")
+        cluster.run_command("backup", backup_file)
+        cluster.run_command("move", bank.name, "--no-wait")
+        bank.wait_until_blocked()
+        service = cluster.run_json("service", "get", bank.name)
+        cluster.control_nodes[0].kill()
+        os.kill(service["target"]["pid"], signal.SIGKILL)
+        start_empty_control(cluster, tmp_path / "new")
+        logs = Path(cluster.get_node(service["holder"]["host"]).data_directory, "logs")
+        wait_until(
+            lambda: any("aborted the handover" in it.read_text() for it in logs.glob("*.log")),
+            "the abort",
+        )
+        bank.unblock_service()
+        wait_until(cluster.control_nodes[0].is_ready, "the empty cluster")
+        time.sleep(5)  # The source's report reaches the empty cluster, which discards it.
+        cluster.run_command("restore", backup_file)
+        cluster.run_command("move", bank.name, "--timeout=60")
+        assert cluster.get_holder(bank.name)["instance_id"] != service["holder"]["instance_id"]
+
+
 def test_empty_control_cluster_stops_nothing_before_its_restore(tmp_path: Path) -> None:
     options = ["--control-nodes=1", "--hosts=1", "--gateways=1"]
     with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
@@ -81,12 +123,7 @@ def test_empty_control_cluster_stops_nothing_before_its_restore(tmp_path: Path) 
         lost_version = cluster.run_json("status")["map_version"]
         control.kill()
         agent.kill()
-        nodes = [f"--control={control.ip}", f"--gateway={gateway.ip}", f"--host={agent.ip}"]
-        run_splice("init", f"--directory={tmp_path / 'new'}", *nodes)
-        shutil.rmtree(Path(control.config_file).with_name("run"))
-        shutil.rmtree(control.data_directory)
-        shutil.copytree(tmp_path / "new/nodes/control-1/data", control.data_directory)
-        cluster.restart_node(control)
+        start_empty_control(cluster, tmp_path / "new")
         cluster.restart_node(agent)
         wait_until(control.is_ready, "the empty cluster")
         wait_until(lambda: cluster.run_json("host", "list"), "the agent's registration")
@@ -193,3 +230,56 @@ def test_revoked_key_waits_while_no_node_answers(tmp_path: Path, is_override: bo
         cluster.restart_node(cluster.agents[0])
         wait_until(lambda: "is revoked" in read_error(stolen), "the agent's answer")
         cluster.run_command("service", "list")
+
+
+def restore_control(cluster: Cluster, backup_file: Path) -> None:
+    [control] = cluster.control_nodes
+    control.kill()
+    shutil.rmtree(control.data_directory)
+    override = ["--force-new-cluster", f"--backup={backup_file}"]
+    run_splice("control", f"--config={control.config_file}", *override)
+    cluster.restart_node(control)
+
+
+def test_restored_cluster_learns_that_a_holder_is_an_unmodified_server(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1", "--gateways=1") as cluster:
+        create_tcp_service(cluster, "server", build_evaluating_command())
+        cluster.run_command("backup", str(tmp_path / "backup"))
+        cluster.run_command("move", "server")
+        holder_id = cluster.get_holder("server")["instance_id"]
+        restore_control(cluster, tmp_path / "backup")
+        cluster.run_command("service", "update", "server", "--set-env=SECRET=new")
+
+        def is_rollout_refused(*options: str) -> bool:
+            result = cluster.run_command("rollout", "start", *options, check=False)
+            return "an unmodified server cannot" in result.stdout + result.stderr
+
+        wait_until(lambda: is_rollout_refused("--dry-run"), "the holder's report")
+        assert is_rollout_refused()
+        assert cluster.get_holder("server")["instance_id"] == holder_id
+
+
+def test_shutdown_waits_during_an_adoption(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1", "--gateways=1") as cluster:
+        connect_to_new_service(cluster, "lobby")
+        cluster.run_command("backup", str(tmp_path / "backup"))
+        agent = cluster.get_node(cluster.get_holder("lobby")["host"])
+        cluster.gateways[0].kill()
+        restore_control(cluster, tmp_path / "backup")
+        directory = Path(agent.config_file).parent
+        context = ssl.create_default_context(cafile=directory / "ca.pem")
+        context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+
+        def read_answer() -> str | None:
+            connection = HTTPSConnection(cluster.control_nodes[0].ip, 7400, context=context)
+            with contextlib.suppress(OSError), contextlib.closing(connection):
+                connection.request(
+                    "POST", SHUTDOWN_PATH, "[]", {"Content-Type": "application/json"}
+                )
+                response = connection.getresponse()
+                text = f"{response.status} {response.read().decode()}"
+                return text if response.status == 200 or "restore" in text else None
+            return None
+
+        # Any state would make the command stop the holder after 25 s.
+        assert wait_until(read_answer, "an answer").startswith("503")

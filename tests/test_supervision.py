@@ -8,9 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, run_splice, wait_until
 from forwarded_server import TIMEOUT_S, create_tcp_service, list_descendants
-from shutdowns import build_counter_command
+from node_maintenance import set_key
+from shutdowns import build_counter_command, build_stop_arguments
 from sidecar_commands import build_node_command, wrap_in_sidecar
 from test_failover import SERVICE, create_service, get_protected_service, wait_for_protection
 from test_takeover import connect_client, request_total
@@ -99,3 +100,14 @@ await serve(() => ({{
     assert "schema schema" in result.stderr
     (tmp_path / "fault").unlink()
     cluster.run_command("move", "game")
+
+
+@pytest.mark.parametrize(("key", "value"), [("data_directory", "new"), ("max_instancez", 5)])
+def test_shutdown_moves_services_after_a_refused_reload(
+    cluster: Cluster, key: str, value: object
+) -> None:
+    cluster.create_service("ledger", "tcp")
+    holder = cluster.get_holder("ledger")
+    set_key(cluster.get_node(holder["host"]).config_file, key, value)
+    run_splice(*build_stop_arguments(cluster, holder["host"]))
+    assert cluster.get_holder("ledger")["host"] != holder["host"]

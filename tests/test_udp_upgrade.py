@@ -1,5 +1,7 @@
 """`udp://` and bans beside the nodes and instances of release 0.4.0, which lacks them."""
 
+import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -44,6 +46,11 @@ def test_url_is_refused_until_every_node_is_upgraded(tmp_path: Path) -> None:
             metric = 'closes_total{reason="outdated_instance"}'
             wait_until(lambda: gateway.read_gateway_metric(metric), "the close of the flow")
             assert cluster.get_holder("game") == holder
+            # The holder cannot parse the record of a removed URL either.
+            cluster.run_command(
+                "service", "update", "game", f"--listen=tcp://0.0.0.0:{port['tcp']}"
+            )
+            cluster.run_command(*update)
             program.unlink()
             program.symlink_to(SPLICE_BINARY)
             cluster.run_command("move", "game")
@@ -63,3 +70,21 @@ def test_old_gateway_gets_no_routes_while_a_ban_exists(tmp_path: Path) -> None:
         assert not is_admitted(cluster, banned_ip, port)
         cluster.run_command("ban", "remove", banned_ip)
         wait_until(lambda: is_admitted(cluster, banned_ip, port), "the routes")
+
+
+def test_new_leader_accepts_no_ban_before_it_has_heard_an_old_gateway(tmp_path: Path) -> None:
+    options = "--control-nodes=1", "--gateways=1", "--set=control.scheduler.node_timeout_ms=60000"
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        [control], [gateway] = cluster.control_nodes, cluster.gateways
+        gateway.kill()
+        gateway.command[0] = OLDEST_BINARY
+        cluster.restart_node(gateway)
+        wait_until(gateway.is_ready, "the old gateway")
+        os.kill(gateway.pid, signal.SIGSTOP)
+        try:
+            restart_node(cluster, control)
+            result = cluster.run_command("ban", "add", "127.0.3.1", "--timeout=5", check=False)
+        finally:
+            os.kill(gateway.pid, signal.SIGCONT)
+        assert result.returncode != 0
+        assert "127.0.3.1" not in cluster.run_command("ban", "list").stdout

@@ -97,7 +97,7 @@ impl NodeConfig for Config {
     }
 }
 
-fn default_data_directory() -> PathBuf {
+pub(crate) fn default_data_directory() -> PathBuf {
     "data".into()
 }
 

@@ -329,6 +329,9 @@ pub struct InstanceView {
     /// Control accepts `InstanceReport::TerminationStarted` and `MovesAsImage`.
     #[serde(default)]
     pub accepts_termination_deadline: bool,
+    /// What control knows of the instance. A restore can lose it, and the instance then reports it again.
+    #[serde(default)]
+    pub recorded_program: Option<RecordedProgram>,
     /// The holder's host shuts down or reaches no gateway, so its replica must not prevent a move.
     #[serde(default)]
     pub is_holder_departing: bool,
@@ -344,4 +347,13 @@ pub struct InstanceView {
     pub next_address: Option<AssignedAddress>,
     #[serde(default)]
     pub outbound: crate::OutboundView,
+}
+
+/// Which of an instance's reports about its program control has recorded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RecordedProgram {
+    pub moves_as_image: bool,
+    pub has_adapter: bool,
+    pub has_move_refusal: bool,
 }

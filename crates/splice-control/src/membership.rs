@@ -123,10 +123,16 @@ impl Consensus {
     }
 
     async fn try_upgrade_format(&self) -> Result<(), ApiError> {
-        let version = FormatVersion::CURRENT;
-        if self.get_format_version().await? == version {
-            return Ok(());
+        // One at a time, because a member may read the next version but not the current one.
+        while let Some(version) =
+            FormatVersion::from_number(self.get_format_version().await? as u8 + 1)
+        {
+            self.commit_format_version(version).await?;
         }
+        Ok(())
+    }
+
+    async fn commit_format_version(&self, version: FormatVersion) -> Result<(), ApiError> {
         let (_guard, members) = self.lock_membership().await?;
         for member in members {
             self.check_member(member.address, version).await?;

@@ -11,9 +11,13 @@ pub fn check_node_releases(
     now_ms: u64,
 ) -> Result<(), ApiError> {
     let gateways = scheduler.list_gateways(map, now_ms).into_iter();
-    let gateways = gateways.filter_map(|it| Some(("gateway", it.name, it.load?.release)));
+    // A new leader counts a node as live before it has heard it. A silent gateway of 0.4.0 gets no
+    // routes while a ban exists.
+    let gateways = gateways.filter(|it| it.is_live || it.load.is_some());
+    let gateways = gateways.map(|it| ("gateway", it.name, it.load.and_then(|load| load.release)));
     let hosts = scheduler.list_hosts(map, now_ms).into_iter();
-    let hosts = hosts.filter_map(|it| Some(("host", it.name, it.load?.release)));
+    let hosts = hosts.filter(|it| it.is_live || it.load.is_some());
+    let hosts = hosts.map(|it| ("host", it.name, it.load.and_then(|load| load.release)));
     let mut nodes = gateways.chain(hosts);
     let Some((role, name, release)) = nodes.find(|node| node.2 < Some(Release::FIRST_WITH_UDP))
     else {

@@ -1,6 +1,6 @@
 //! Answers `agent --stop-instances`, which decides by these states when to send SIGTERM.
 
-use splice_api::{MovePhase, ShutdownQuery, ShutdownState, ShutdownStatus};
+use splice_api::{ApiError, ErrorCode, MovePhase, ShutdownQuery, ShutdownState, ShutdownStatus};
 
 use crate::{
     RouteMap,
@@ -16,6 +16,15 @@ impl RouteMap {
         });
         let states = queries.iter().map(|query| self.get_shutdown_state(query, is_budget_in_use));
         ShutdownStatus { can_evacuate: self.cluster.is_version_5(), states: states.collect() }
+    }
+
+    /// Fails while the map may lack running holders, whose shutdown must then wait as without control.
+    pub fn check_holders_known(&self) -> Result<(), ApiError> {
+        if self.may_await_restore() {
+            let message = "the cluster is empty, and may be waiting for the restore of a backup";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        self.cluster.check_adoption_finished(ErrorCode::Unavailable)
     }
 
     fn get_shutdown_state(&self, query: &ShutdownQuery, is_budget_in_use: bool) -> ShutdownState {
@@ -62,7 +71,9 @@ impl RouteMap {
         if service.recovery.is_finished {
             // It exits by itself once its clients have taken their output.
             return ShutdownState::Moving;
-        } else if service.get_move_refusal().is_some() || self.cluster.hosts.len() < 2 {
+        } else if service.get_move_refusal().is_some() && service.is_revision_known()
+            || self.cluster.hosts.len() < 2
+        {
             return ShutdownState::Unmovable;
         }
         let Some(record) = service.get_deadline_move() else { return ShutdownState::Holding };

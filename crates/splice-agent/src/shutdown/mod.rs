@@ -6,6 +6,7 @@
 mod instance;
 mod marker;
 mod policy;
+mod settings;
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -23,11 +24,12 @@ use splice_proto::id::InstanceId;
 use tokio::time::sleep;
 
 pub(crate) use self::marker::{expects_power_off, is_stopping_instances, remove_marker};
+pub(crate) use self::settings::ShutdownSettings;
 use self::{
     instance::{Signalled, TrackedInstance, list_sdk_pids},
     policy::{Action, Answer, Deadlines, STALL_TIMEOUT},
 };
-use crate::{Config, directory::DataDirectory, discovery, process::Process};
+use crate::{directory::DataDirectory, discovery, process::Process};
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,13 +58,14 @@ struct Shutdown {
 
 /// Has every instance move or exit within `timeout`. Fails if a service may have lost its state.
 pub(crate) async fn stop_instances(
-    config: &Config,
+    settings: &ShutdownSettings,
     credentials: &Credentials,
     timeout: Duration,
 ) -> Result<()> {
     splice_node::raise_descriptor_limit();
     let start_time = Instant::now();
-    let directory = DataDirectory::create(&config.data_directory)?;
+    let data_directory = settings.find_data_directory(credentials)?;
+    let directory = DataDirectory::create(&data_directory)?;
     let is_disk_stalled = marker::is_disk_stalled(&directory);
     let marker = match is_disk_stalled {
         true => Err(io::Error::other("writes to data_directory block")),
@@ -71,9 +74,9 @@ pub(crate) async fn stop_instances(
     let marker = marker
         .inspect_err(|error| tracing::warn!(%error, "cannot keep new instances off this host"));
     // Name resolution may have stopped already. Discovery adds the members that the agent has saved.
-    let addresses = config.control_addresses.resolve().unwrap_or_default();
+    let addresses = settings.control_addresses.resolve().unwrap_or_default();
     let client = ControlClient::new(addresses, credentials).with_timeout(CALL_TIMEOUT);
-    client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
+    client.spawn_discovery(settings.control_addresses.clone(), &data_directory);
     let mut shutdown = Shutdown {
         directory,
         is_disk_stalled,

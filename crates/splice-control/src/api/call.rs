@@ -133,6 +133,9 @@ impl<Query: DeserializeOwned> Call<Query> {
             .headers
             .get(USER_AGENT)
             .and_then(|it| it.to_str().ok()?.strip_prefix("splice/")?.to_owned().try_into().ok());
+        // The agent's relay omits that header, and release 0.4.0 has no relay.
+        let is_relayed = head.headers.contains_key(splice_api::path::RELAYED_INSTANCE_HEADER);
+        let release = release.or(is_relayed.then_some(Release::FIRST_WITH_UDP));
         Ok((
             Self { node, consensus, caller, parameter, query, idempotency_key, date, release },
             body,

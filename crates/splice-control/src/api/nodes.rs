@@ -261,7 +261,9 @@ pub(super) async fn get_shutdown_status(
     call: Call,
     queries: Vec<ShutdownQuery>,
 ) -> JsonResult<ShutdownStatus> {
-    Ok(Json::new(&call.consensus.read_map().await?.get_shutdown_status(&queries)))
+    let map = call.consensus.read_map().await?;
+    map.check_holders_known()?;
+    Ok(Json::new(&map.get_shutdown_status(&queries)))
 }
 
 pub(super) async fn get_ticket_keys(call: Call, _: NoBody) -> JsonResult<TicketKeys> {

@@ -177,10 +177,16 @@ impl Watcher {
                     .await
                     .map(Update::from)
             }
-            &Source::Instance(id) => replica
-                .read_records(move |map| map.watch_instance(id, since))
-                .await
-                .map(Update::from),
+            &Source::Instance(id) => {
+                let mut event =
+                    replica.read_records(move |map| map.watch_instance(id, since)).await?;
+                if let WatchEvent::Snapshot { view, .. } = &mut event
+                    && self.call.release < Some(splice_api::Release::FIRST_WITH_UDP)
+                {
+                    view.refusals.remove_udp_urls();
+                }
+                Ok(event.into())
+            }
         }
     }
 }

@@ -72,7 +72,7 @@ pub(crate) struct InstanceRecord {
     pub(super) replica_address: ReplicaAddress,
     /// Set by its `RunsAdapter` report.
     #[serde(with = "As::<Since5<Option<Stored>>>")]
-    pub(super) adapter: Option<splice_api::AdapterProgram>,
+    pub adapter: Option<splice_api::AdapterProgram>,
     #[serde(with = "As::<crate::Since6<Stored>>")]
     pub(super) directory_status: splice_api::DirectoryStatus,
     /// The epochs that recalls have given it, each with the epoch of its address.

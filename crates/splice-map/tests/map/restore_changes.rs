@@ -87,6 +87,23 @@ fn silent_holder_in_a_shared_pool_blocks_the_restore_until_it_answers() {
 }
 
 #[test]
+fn holder_of_an_unknown_revision_is_not_stopped_at_once() {
+    let mut fleet = Fleet::with_programs(1, None);
+    let backup = fleet.map.encode_snapshot();
+    fleet.set_command(0..1, "new");
+    fleet.run_operation(build_rollout(), |_| false);
+    fleet.silence_nodes(&[&fleet.get_holder("s0").host]);
+    LostCluster::start_restore(&mut fleet, &backup).run_for(&mut fleet, 16_000, &[]);
+    let [service] = &fleet.map.list_services()[..] else { panic!("expected one service") };
+    let query = ShutdownQuery {
+        instance_id: fleet.get_holder("s0").instance_id,
+        service_id: service.service_id,
+        generation: service.generation,
+    };
+    assert_eq!(fleet.map.get_shutdown_status(&[query]).states, [ShutdownState::Holding]);
+}
+
+#[test]
 fn unknown_revision_is_never_replaced_by_that_of_the_backup() {
     let mut fleet = Fleet::with_programs(1, None);
     let backup = fleet.map.encode_snapshot();

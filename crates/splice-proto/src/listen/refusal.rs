@@ -88,6 +88,13 @@ impl Refusals {
         }
     }
 
+    /// Removes what release 0.4.0 cannot parse. Its instances get no UDP flow.
+    pub fn remove_udp_urls(&mut self) {
+        let is_udp = |url: &ListenUrl| url.scheme == crate::protocol::Protocol::Udp;
+        self.entries.retain(|entry| !entry.url.as_ref().is_some_and(is_udp));
+        self.entries.iter_mut().for_each(|entry| entry.exceptions.retain(|url| !is_udp(url)));
+    }
+
     pub fn add_deletion(&mut self, version: MapVersion) {
         (self.version, self.min_map_version, self.is_service_deleted) = (version, version, true);
         self.entries.clear();

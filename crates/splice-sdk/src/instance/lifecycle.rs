@@ -2,8 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use splice_api::{Directive, InstanceReport, InstanceView};
-use splice_proto::{frame::AbortReason, holder::Termination, id::MapVersion};
+use splice_api::{Directive, InstanceReport, InstanceView, RecordedProgram};
+use splice_proto::{
+    frame::AbortReason,
+    holder::Termination,
+    id::{Epoch, MapVersion},
+    route::Route,
+};
 
 use super::{Driver, Instance, Links, Socket};
 use crate::{Error, Result, Service, StopReason, transfer::target::Target};
@@ -18,6 +23,10 @@ pub(super) struct Lifecycle {
     pub(super) termination_deadline: Option<Instant>,
     next_move_request: Option<Instant>,
     can_report_deadline: bool,
+    /// That of the last view.
+    recorded_program: Option<RecordedProgram>,
+    /// The target's epoch in the last aborted move, and its report.
+    pub(super) last_abort: Option<(Epoch, InstanceReport)>,
     roster_version: MapVersion,
     refusals_version: MapVersion,
     answered_query: Option<MapVersion>,
@@ -42,6 +51,41 @@ impl<S: Service, K: Socket> Instance<S, K> {
         Ok(())
     }
 
+    /// Reports what `view` lacks. A restored control cluster has a new roster, and may have lost it.
+    fn repeat_lost_reports(
+        &mut self,
+        view: &InstanceView,
+        route: &Route,
+        driver: &mut impl Driver,
+    ) {
+        let Lifecycle { recorded_program, last_abort, roster_version, .. } = &mut self.lifecycle;
+        let has_new_roster = view.roster.version > *roster_version;
+        if let Some((epoch, report)) = last_abort
+            && has_new_roster
+            && route.pending.is_some_and(|grant| grant.target.epoch == *epoch)
+        {
+            driver.queue_report(report.clone());
+        }
+        // Control of release 0.5.0 does not say what it has recorded.
+        let assumed =
+            RecordedProgram { moves_as_image: false, has_adapter: false, has_move_refusal: true };
+        let recorded =
+            view.recorded_program.or(view.accepts_termination_deadline.then_some(assumed));
+        let has_changed = std::mem::replace(recorded_program, recorded) != recorded;
+        let is_due = has_changed || has_new_roster && view.recorded_program.is_some();
+        let Some(recorded) = recorded.filter(|_| is_due) else { return };
+        let options = &self.context.options;
+        if let Some(adapter) = options.adapter.clone().filter(|_| !recorded.has_adapter) {
+            driver.queue_report(InstanceReport::RunsAdapter { adapter });
+        }
+        if options.moves_as_image && !recorded.moves_as_image {
+            driver.queue_report(InstanceReport::MovesAsImage);
+        }
+        if let Some(reason) = options.move_refusal.clone().filter(|_| !recorded.has_move_refusal) {
+            driver.queue_report(InstanceReport::RefusesMoves { reason });
+        }
+    }
+
     pub fn handle_view(&mut self, view: &InstanceView, driver: &mut impl Driver<Socket = K>) {
         let Some(route) = view.route.as_ref().filter(|_| view.directive != Directive::Stop) else {
             self.lifecycle.is_service_deleted = Some(view.is_service_deleted);
@@ -50,18 +94,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         };
         let is_recall_undecided = self.follow_recall(view, route, driver);
         self.finish.handle_view(view);
-        let was_supported = std::mem::replace(
-            &mut self.lifecycle.can_report_deadline,
-            view.accepts_termination_deadline,
-        );
-        if view.accepts_termination_deadline && !was_supported {
-            if let Some(adapter) = self.context.options.adapter.clone() {
-                driver.queue_report(InstanceReport::RunsAdapter { adapter });
-            }
-            if self.context.options.moves_as_image {
-                driver.queue_report(InstanceReport::MovesAsImage);
-            }
-        }
+        self.repeat_lost_reports(view, route, driver);
+        self.lifecycle.can_report_deadline = view.accepts_termination_deadline;
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_refusals(&view.refusals);
