@@ -36,6 +36,9 @@ With the declaration switched off it gave 313 ms at 512 MB in one run, so this g
 | 64 MB | 40, 49, and 63 in an invalid run | 21, 60, 23 |
 | 512 MB | 202, 211, 264 | 27, 47, 37 |
 
+**Since release 0.6.0** the declaration [has no effect](bugs/failover-restores-stale-part.md), so the figures from before it apply again.
+Commit `034f17f4` has its code.
+
 ## The CPU time
 
 In a profile of a quarter of the storm, replicas used 43% as much CPU time as holders. The kernel had 40% of a holder's time and 32% of a replica's, mostly in wake-ups.

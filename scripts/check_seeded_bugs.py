@@ -310,22 +310,6 @@ BUGS = [
         "P[29]",
         ("--replicas", "--move-faults"),
     ),
-    Bug(
-        "defer a stable part whose format has changed",
-        "splice-sdk/src/transfer/relay.rs",
-        "self.part_buffer == part",
-        "(self.part_buffer == part || IS_ENABLED)",
-        "P[29]",
-        ("--replicas", "--move-faults"),
-    ),
-    Bug(
-        "forget a stable part that the activation has changed",
-        "splice-sdk/src/context/mod.rs",
-        "keys.push(part_key);",
-        "keys.extend((!IS_ENABLED).then_some(part_key));",
-        "P[29]",
-        ("--replicas", "--move-faults"),
-    ),
     # 7: fences cover the replica.
     Bug(
         "leave a replica out of fences",

@@ -66,20 +66,19 @@ def test_large_state_keeps_its_replica(isolated_cluster: Cluster) -> None:
             check_move_keeps_replica(isolated_cluster, check_reply, "--force")
 
 
-def test_replica_has_stable_parts_after_a_move_and_a_wrong_declaration_is_repaired(
+def test_failover_right_after_a_move_restores_a_part_that_was_wrongly_declared_stable(
     isolated_cluster: Cluster,
 ) -> None:
     def check_state() -> None:
         assert client.call("verify") == "ok"
 
     cluster = isolated_cluster
-    with run_store(cluster, SERVICE, "--state-mib=4", "--dirty-share=0") as client:
+    with run_store(cluster, SERVICE, "--state-mib=16", "--dirty-share=0") as client:
         cluster.run_command("service", "update", SERVICE, "--replicas=1")
         check_move_keeps_replica(cluster, check_state, "--force")
 
         client.call("fault rewrite")
         cluster.run_command("move", SERVICE, "--force")
-        wait_until(lambda: int(client.call("parts")) >= 2 * 256, "two comparisons of each part")
         client.call("fault none")
         holder = cluster.get_holder(SERVICE)
         os.kill(holder["pid"], signal.SIGKILL)

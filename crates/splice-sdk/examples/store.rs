@@ -7,7 +7,6 @@
 //! | `verify` | `ok` if every page holds what was last written to it |
 //! | `alarm MILLISECONDS` | `alarm`, after that delay |
 //! | `ticks` | how often a background thread has called through the mailbox |
-//! | `parts` | how many parts this process has serialized |
 //! | `fault snapshot\|restore\|crash\|hang\|omit\|rewrite\|none` | the command; later moves fail in that way |
 //! | anything else | the command |
 
@@ -51,7 +50,6 @@ struct Store {
     /// Each page repeats the number of the write that last changed it.
     pages: Vec<[u8; PAGE_BYTES]>,
     next_write_time: Instant,
-    serialized_part_count: u64,
 }
 
 /// The small part of the state, which every snapshot carries.
@@ -104,7 +102,6 @@ impl Service for Store {
     }
 
     fn snapshot_part(&mut self, key: u64, output: &mut Vec<u8>) -> Result<bool> {
-        self.serialized_part_count += 1;
         output.extend_from_slice(&self.pages[key as usize]);
         Ok(true)
     }
@@ -160,7 +157,6 @@ impl Service for Store {
             ("verify", _) if self.is_consistent() => send_reply(context, stream, "ok"),
             ("verify", _) => send_reply(context, stream, "corrupt"),
             ("ticks", _) => send_reply(context, stream, &self.summary.tick_count.to_string()),
-            ("parts", _) => send_reply(context, stream, &self.serialized_part_count.to_string()),
             ("alarm", delay) => match delay.parse() {
                 Ok(delay) => context.set_timer(stream.0, Duration::from_millis(delay)),
                 Err(error) => send_reply(context, stream, &error.to_string()),
@@ -204,11 +200,5 @@ fn main() -> Result {
     });
     let pages = vec![[0; PAGE_BYTES]; (arguments.state_mib << 20) / PAGE_BYTES];
     let summary = Summary::default();
-    Ok(runtime.run(Store {
-        arguments,
-        summary,
-        pages,
-        next_write_time: Instant::now(),
-        serialized_part_count: 0,
-    })?)
+    Ok(runtime.run(Store { arguments, summary, pages, next_write_time: Instant::now() })?)
 }

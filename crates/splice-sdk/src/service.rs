@@ -131,16 +131,9 @@ pub trait Service {
         Err(format!("received part {key}, but the service does not implement restore_part").into())
     }
 
-    /// Declares that [`restore`](Self::restore) changes no part, that `restore_part` changes only its
-    /// own, and that [`snapshot_part`](Self::snapshot_part) works right after `restore_part`.
-    ///
-    /// The stall of a replicated move then does not grow with the parts, instead of by 0.4 ms per MB.
-    /// The target compares each part before the pause, so a new build may still change their format or
-    /// keys. It compares them again after its first output, and repairs the replica's.
-    ///
-    /// It is off because a failover before that repair would restore a part that `restore` has changed
-    /// in its old form, as after a missed `mark_dirty`. The [test kit](crate::testing) finds both. Turn
-    /// it on for a replicated service with over 10 MB in parts. See `journal/replicated-move-stall.md`.
+    /// Has no effect: the target of a replicated move always compares every part before its first
+    /// output, because a failover must not rely on an unchecked declaration.
+    #[deprecated(since = "0.6.0", note = "it has no effect")]
     fn has_stable_parts(&self) -> bool {
         false
     }

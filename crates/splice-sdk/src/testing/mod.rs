@@ -220,13 +220,8 @@ impl<S: Service> ServiceTester<S> {
         let (checkpoint, mut context) = self.moving.freeze_source();
         let mut service = (self.create_service)();
         service.handle_start(&mut context).expect("handle_start failed");
-        let mut confirmed_parts = Parts::new();
         let mut restore_part = |key, part: Option<&[u8]>| {
-            service.restore_part(key, part).expect("restore_part failed");
-            confirmed_parts.remove(&key);
-            if part.is_some() && service.has_stable_parts() {
-                confirmed_parts.extend(read_part(&mut service, key).map(|part| (key, part)));
-            }
+            service.restore_part(key, part).expect("restore_part failed")
         };
         for (&key, part) in copied_parts {
             restore_part(key, Some(part));
@@ -238,18 +233,7 @@ impl<S: Service> ServiceTester<S> {
         parts.iter().for_each(|(&key, part)| restore_part(key, Some(part)));
         apply_checkpoint(&checkpoint, &mut service, &mut context).expect("restore failed");
         self.moving.service.handle_stop(StopReason::Moved);
-        context.early_dirty_keys = Some(Vec::new());
         self.moving.activate_target(service, context);
-        let dirty_keys = self.moving.context.early_dirty_keys.take().unwrap_or_default();
-        if !confirmed_parts.is_empty() && !self.moving.context.is_finishing() {
-            for (key, part) in read_parts(&mut self.moving.service) {
-                assert!(
-                    dirty_keys.contains(&key)
-                        || confirmed_parts.get(&key).is_none_or(|it| *it == part),
-                    "despite has_stable_parts, part {key} has changed after its restore_part"
-                );
-            }
-        }
     }
 }
 
@@ -300,10 +284,9 @@ fn start_harness<S: Service>(service: S) -> Harness<S> {
 
 fn read_parts(service: &mut impl Service) -> Parts {
     let keys = service.list_parts().into_iter();
-    keys.filter_map(|key| Some((key, read_part(service, key)?))).collect()
-}
-
-fn read_part(service: &mut impl Service, key: u64) -> Option<Vec<u8>> {
-    let mut part = Vec::new();
-    service.snapshot_part(key, &mut part).expect("snapshot_part failed").then_some(part)
+    keys.filter_map(|key| {
+        let mut part = Vec::new();
+        service.snapshot_part(key, &mut part).expect("snapshot_part failed").then_some((key, part))
+    })
+    .collect()
 }

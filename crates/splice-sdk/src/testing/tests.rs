@@ -13,7 +13,6 @@ enum Bug {
     IncompleteSnapshot,
     /// Only a replica makes the service go on after a snapshot.
     DestructiveSnapshot,
-    UnstablePart,
 }
 
 /// Keeps `message_count` in a part, and `tick_count` in the snapshot.
@@ -34,12 +33,7 @@ impl Service for Counter {
 
     fn restore(&mut self, snapshot: &[u8]) -> Result {
         self.tick_count = snapshot[0];
-        self.message_count += u8::from(self.bug == Bug::UnstablePart);
         Ok(())
-    }
-
-    fn has_stable_parts(&self) -> bool {
-        true
     }
 
     fn list_parts(&self) -> Vec<u64> {
@@ -124,12 +118,6 @@ fn missed_mark_dirty_fails_with_a_replica() {
 #[should_panic(expected = "the snapshot is incomplete")]
 fn destructive_snapshot_fails_with_a_replica() {
     run_scenario(create_tester(Bug::DestructiveSnapshot).with_replica());
-}
-
-#[test]
-#[should_panic(expected = "part 7 has changed after its restore_part")]
-fn wrong_declaration_of_stable_parts_fails() {
-    run_scenario(create_tester(Bug::UnstablePart));
 }
 
 #[test]

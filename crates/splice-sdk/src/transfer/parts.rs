@@ -53,10 +53,8 @@ pub(crate) struct PartCopier {
     /// The start of a slice of `external_rounds`, and `external_part_count` at that time.
     external_slice_start: Option<(Instant, u64)>,
     pub(super) external_part_count: u64,
-    /// The receiver's parts from a move, until each is compared.
+    /// The receiver's parts from a move, until its first checkpoint.
     pub(super) relayed_parts: Option<RelayedParts>,
-    /// A deferred part has differed.
-    has_warned: bool,
     pub(super) estimate: CopyEstimate,
     phase: RoundPhase,
     part_buffer: Vec<u8>,
@@ -122,7 +120,6 @@ impl PartCopier {
             external_slice_start: None,
             external_part_count: 0,
             relayed_parts: None,
-            has_warned: false,
             estimate: CopyEstimate::default(),
             dirty_queue: keys.into(),
             phase: RoundPhase::Copying,
@@ -261,35 +258,9 @@ impl PartCopier {
 
     /// Removes the relayed parts that the service no longer has. Call it once every part is copied.
     pub(super) fn remove_unused_relayed_parts(&mut self, writer: &mut RecordWriter) {
-        let keys = self.relayed_parts.iter_mut().flat_map(RelayedParts::take_unused_keys);
+        let keys =
+            self.relayed_parts.take().into_iter().flat_map(RelayedParts::into_uncompared_keys);
         keys.for_each(|key| writer.push(Kind::PartRemoved, key, &[]));
-    }
-
-    /// Compares the deferred parts until `deadline`, and sends those that differ. Call it while no part
-    /// is dirty. Returns whether any are left.
-    pub(super) fn compare_deferred_parts(
-        &mut self,
-        service: &mut impl Service,
-        writer: &mut RecordWriter,
-        deadline: Instant,
-        read_clock: impl Fn() -> Instant,
-    ) -> Result<bool> {
-        let backlog_bytes = writer.backlog_bytes();
-        while self.relayed_parts.is_some()
-            && read_clock() < deadline
-            && writer.backlog_bytes() < backlog_bytes + SLICE_BYTES
-            && let Some(key) = self.relayed_parts.as_mut().and_then(RelayedParts::pop_deferred_key)
-        {
-            self.copy_part(key, service, writer)?;
-            if writer.backlog_bytes() > backlog_bytes && !mem::replace(&mut self.has_warned, true) {
-                tracing::warn!(
-                    key,
-                    "despite has_stable_parts, a part has changed without mark_dirty"
-                );
-            }
-        }
-        self.relayed_parts.take_if(|parts| parts.is_empty());
-        Ok(self.relayed_parts.is_some())
     }
 
     pub(crate) fn handle_synced(&mut self, now: Instant) {
@@ -313,19 +284,10 @@ impl PartCopier {
     ) -> Result<bool> {
         let Some(key) = self.dirty_queue.pop_front() else { return Ok(false) };
         self.dirty_keys.remove(&key);
-        self.copy_part(key, service, writer).map(|()| true)
-    }
-
-    fn copy_part(
-        &mut self,
-        key: u64,
-        service: &mut impl Service,
-        writer: &mut RecordWriter,
-    ) -> Result {
         self.part_buffer.clear();
         let exists = read_service_state(|| service.snapshot_part(key, &mut self.part_buffer))?;
         push_part(writer, key, exists.then_some(&self.part_buffer), &mut self.relayed_parts);
-        Ok(())
+        Ok(true)
     }
 
     pub(crate) fn start_round(&mut self) {

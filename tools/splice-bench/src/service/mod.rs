@@ -44,8 +44,6 @@ const MAINTENANCE_INTERVAL: Micros = 20 * MILLISECOND;
 pub const SUBMIT_INTERVAL: Micros = 250 * MILLISECOND;
 /// The only SDK timer. The server multiplexes its own onto it.
 const TIMER_KEY: u64 = 0;
-/// If it is set, the service does not declare `has_stable_parts`, which is the SDK's default.
-const UNSTABLE_PARTS_VARIABLE: &str = "SPLICE_BENCH_UNSTABLE_PARTS";
 
 /// Runs service `index` of the coordinator's plan until it moves away or is stopped.
 pub fn run_service(coordinator: SocketAddr, index: u16) -> anyhow::Result<()> {
@@ -95,7 +93,6 @@ struct TestService<'a> {
     timer_deadline: Micros,
     next_maintenance: Micros,
     next_submission: Micros,
-    has_stable_parts: bool,
 }
 
 impl<'a> TestService<'a> {
@@ -111,7 +108,6 @@ impl<'a> TestService<'a> {
             timer_deadline: NEVER,
             next_maintenance: 0,
             next_submission: 0,
-            has_stable_parts: std::env::var_os(UNSTABLE_PARTS_VARIABLE).is_none(),
         }
     }
 
@@ -313,9 +309,5 @@ impl Service for TestService<'_> {
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
         self.server.restore_part(key, part)
-    }
-
-    fn has_stable_parts(&self) -> bool {
-        self.has_stable_parts
     }
 }
