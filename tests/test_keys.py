@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
+from lab import run_lab
 from node_maintenance import reload_node, rotate_authority
 from test_recovery import connect_to_new_service
 
@@ -147,6 +148,8 @@ def test_issued_and_reloaded_keys_are_recorded(tmp_path: Path) -> None:
         wait_until(lambda: list_key_ids(cluster, "control/control-1")[1:], "control's new key")
         wait_until(lambda: list_key_ids(cluster, "gateway/gateway-1")[1:], "the gateway's new key")
         cluster.run_command("key", "revoke", old_key_id)
+        log_file = Path(cluster.gateways[0].log_file)
+        wait_until(lambda: "link failed" in log_file.read_text(), "the end of the old key's link")
         connect_to_new_service(cluster, "later").verify_request()
         client.verify_request()
 
@@ -201,3 +204,41 @@ def test_new_key_of_a_revoked_name_works_after_its_admission(tmp_path: Path) -> 
         options = [f"--{role}={node.ip}" for role, node in nodes.items()]
         run_splice("init", f"--directory={tmp_path}", *options)
         assert len(list_key_ids(cluster, "operator/admin")) == 2
+
+
+def test_node_without_a_quorum_does_not_refuse_a_key_that_may_be_admitted(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--gateways=1", "--hosts=1") as cluster:
+        cluster.run_command("key", "revoke", "viewer/bob")
+        leader = cluster.get_leader()
+        for node in cluster.control_nodes:
+            if node is not leader:
+                node.kill()
+        issue = "key", "issue", "viewer/bob", f"--directory={tmp_path}", "--timeout=1"
+        issued = cluster.run_json(*issue)
+        use = f"--config={issued['config_file']}", "--timeout=5", "service", "list"
+        result = run_splice(*use, check=False)
+        assert result.returncode != 0
+        assert "is revoked" not in result.stderr
+
+
+def test_key_of_a_control_member_is_revoked_only_by_its_removal(isolated_cluster: Cluster) -> None:
+    [key_id] = wait_until(lambda: list_key_ids(isolated_cluster, "control/control-2"), "its key")
+    for target in "control/control-2", key_id:
+        result = isolated_cluster.run_command("key", "revoke", target, "--force", check=False)
+        assert "splice member remove control-2" in result.stderr
+
+
+def test_revoked_gateway_without_control_loses_its_links_and_learns_no_move(tmp_path: Path) -> None:
+    with run_lab(tmp_path, "--control-nodes=1") as lab:
+        client, gateway = connect_to_new_service(lab, "ledger"), lab.gateways[0]
+        lab.add_partition("--from=gateway-1", "--to=control")
+        lab.run_command("key", "revoke", "gateway/gateway-1", "--force")
+        assert [it["name"] for it in lab.run_json("gateway", "list")] == ["gateway-2"]
+        log_file = Path(gateway.log_file)
+        wait_until(lambda: "link failed" in log_file.read_text(), "the end of the link")
+        lab.run_command("move", "ledger")
+        # It asks its peers twice a second from the time at which its map is stale.
+        wait_until(lambda: "the route map is stale" in log_file.read_text(), "the stale map")
+        with pytest.raises((OSError, AssertionError)):
+            client.verify_request(timeout_s=3)
+        assert "following moves" not in log_file.read_text()

@@ -39,7 +39,8 @@ class LedgerClient:
     def __del__(self) -> None:
         self._socket.close()
 
-    def verify_request(self) -> None:
+    def verify_request(self, timeout_s: float = 30) -> None:
+        self._socket.settimeout(timeout_s)
         self._sequence += 1
         self._socket.sendall(b"request\n")
         assert self._socket.recv(200).startswith(b"%d " % self._sequence)

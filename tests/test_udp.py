@@ -200,6 +200,19 @@ def test_idle_flow_is_logged_and_its_port_is_freed_for_quic(short_timeout_cluste
     client.run_until(lambda: client.is_connected)
 
 
+def test_port_with_remaining_quic_clients_is_not_reported_as_served(tmp_path: Path) -> None:
+    options = "--control-nodes=1", "--gateways=1", "--set=gateway.reuse_port=true"
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        port = cluster.create_service("old", "quic")["quic"]
+        client = QuicClient(cluster, (cluster.gateways[0].public_ip, port))
+        client.run_until(lambda: client.is_connected)
+        url = f"--listen=quic://0.0.0.0:{cluster.allocate_port()}"
+        cluster.run_command("service", "update", "old", url)
+        arguments = "service", "create", "new", f"--listen=udp://0.0.0.0:{port}"
+        result = cluster.run_command(*arguments, "--", *LEDGER_COMMAND, check=False)
+        assert "former QUIC URL" in result.stderr
+
+
 def test_flows_outlast_a_failed_upgrade_and_a_drain(tmp_path: Path) -> None:
     options = [*OPTIONS, "--gateways=1", "--set=gateway.timeouts.shutdown_ms=60000"]
     with (

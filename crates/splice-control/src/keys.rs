@@ -28,16 +28,24 @@ impl Consensus {
     /// node that is still catching up admits no revoked one.
     pub async fn admit_key(&self, certificate: &CertificateInfo) -> Result<(), ApiError> {
         let Some(key) = describe_key(certificate) else { return Ok(()) };
-        if self.replica.get_keys().check_key(&key)? {
+        if self.check_key_locally(&key)? {
             return Ok(());
         }
-        self.wait_for_barrier().await?;
-        if !self.replica.get_keys().check_key(&key)? {
+        let is_recorded = self.read_map().await?.check_key(&key)?;
+        if !is_recorded {
             let (actor, command) = (key.subject.clone(), Command::RecordKey(key).into());
             self.call_leader(LeaderRequest::Propose { actor, idempotency_key: None, command })
                 .await?;
         }
         Ok(())
+    }
+
+    /// Returns whether this node knows the key to be valid. It fails only if no later commit can
+    /// admit the key, because the node may be behind.
+    pub fn check_key_locally(&self, key: &KeyUse) -> Result<bool, ApiError> {
+        let keys = self.replica.get_keys();
+        let result = keys.check_key(key);
+        if keys.is_key_revoked(&key.key_id) { result } else { Ok(result == Ok(true)) }
     }
 
     /// Records the node's key now and after each reload. It never returns.

@@ -1,6 +1,11 @@
 //! A process's own certificate, replaceable while TLS configurations use it.
 
-use std::{fmt, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use arc_swap::ArcSwap;
 use rustls::{
@@ -26,7 +31,9 @@ struct Shared {
     identity: Identity,
     roots: Arc<ArcSwap<Roots>>,
     certificate: ArcSwap<Certificate>,
-    revoked_key_ids: ArcSwap<Vec<String>>,
+    revoked_key_ids: ArcSwap<BTreeSet<String>>,
+    /// The admitted keys of each revoked `ROLE/NAME`.
+    revoked_subjects: ArcSwap<BTreeMap<String, BTreeSet<String>>>,
 }
 
 /// The trusted roots.
@@ -126,11 +133,24 @@ impl Credentials {
 
     /// Makes every later handshake refuse a client with one of these keys.
     pub fn set_revoked_keys(&self, key_ids: Vec<String>) {
-        self.0.revoked_key_ids.store(Arc::new(key_ids));
+        self.0.revoked_key_ids.store(Arc::new(key_ids.into_iter().collect()));
     }
 
-    pub(crate) fn is_key_revoked(&self, key_id: &String) -> bool {
-        self.0.revoked_key_ids.load().contains(key_id)
+    /// Also refuses every key of these subjects (`ROLE/NAME`), except the ids listed for each.
+    pub fn set_revoked_subjects(&self, admitted_key_ids: BTreeMap<String, BTreeSet<String>>) {
+        self.0.revoked_subjects.store(Arc::new(admitted_key_ids));
+    }
+
+    /// It is cheap enough to call for each message of an established connection.
+    pub fn is_key_revoked(
+        &self,
+        CertificateInfo { identity, key_id, .. }: &CertificateInfo,
+    ) -> bool {
+        let subjects = self.0.revoked_subjects.load();
+        let name = identity.name().filter(|_| !subjects.is_empty());
+        let admitted = name.and_then(|name| subjects.get(&format!("{}/{name}", identity.role())));
+        admitted.is_some_and(|it| !it.contains(key_id))
+            || self.0.revoked_key_ids.load().contains(key_id)
     }
 
     pub(crate) fn roots(&self) -> Arc<ArcSwap<Roots>> {
@@ -155,6 +175,7 @@ impl Credentials {
             roots: ArcSwap::from_pointee(roots).into(),
             certificate: ArcSwap::from_pointee(certificate),
             revoked_key_ids: ArcSwap::default(),
+            revoked_subjects: ArcSwap::default(),
         })))
     }
 

@@ -89,7 +89,7 @@ impl Credentials {
     /// configurations of servers check that themselves.
     pub fn is_peer_revoked(&self, chain: &[rustls::pki_types::CertificateDer<'_>]) -> bool {
         let info = chain.first().and_then(|leaf| crate::CertificateInfo::parse(leaf).ok());
-        info.is_none_or(|info| self.is_key_revoked(&info.key_id))
+        info.is_none_or(|info| self.is_key_revoked(&info))
     }
 
     fn finish_client_config(

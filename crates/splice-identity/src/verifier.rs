@@ -164,9 +164,9 @@ impl ClientCertVerifier for ClientVerifier {
                 time,
             )
         })?;
-        let CertificateInfo { identity, key_id, .. } = parse_leaf(leaf)?;
+        let info = parse_leaf(leaf)?;
         let is_admitted =
-            self.policy.is_admitted(&identity) && !self.credentials.is_key_revoked(&key_id);
+            self.policy.is_admitted(&info.identity) && !self.credentials.is_key_revoked(&info);
         is_admitted.then_some(verified).ok_or(WRONG_IDENTITY)
     }
 

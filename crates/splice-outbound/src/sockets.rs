@@ -13,7 +13,7 @@ use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use splice_identity::Credentials;
+use splice_identity::{CertificateInfo, Credentials};
 use splice_io::{
     Read, Stream,
     socket::{configure_link, set_buffer_size, set_integer_option},
@@ -49,6 +49,8 @@ struct Entry {
     stream: Stream,
     token: Token,
     has_error_event: bool,
+    /// That of the gateway, if this is a sidecar's established link.
+    peer_certificate: Option<Box<CertificateInfo>>,
     _permit: Option<Permit>,
 }
 
@@ -91,7 +93,16 @@ impl Sockets {
         let interest = Interest::READABLE | Interest::WRITABLE | Interest::PRIORITY;
         self.registry.register(&mut stream, token, interest)?;
         self.keys.insert(token, key);
-        self.entries.insert(key, Entry { stream, token, has_error_event: false, _permit: permit });
+        self.entries.insert(
+            key,
+            Entry {
+                stream,
+                token,
+                has_error_event: false,
+                peer_certificate: None,
+                _permit: permit,
+            },
+        );
         Ok(())
     }
 
@@ -124,8 +135,14 @@ impl Sockets {
         Some(stream)
     }
 
+    /// Fails for a link whose gateway's key is revoked, so that no further byte passes.
     fn get_entry(&mut self, key: SocketKey) -> io::Result<&mut Entry> {
-        self.entries.get_mut(&key).ok_or(ErrorKind::NotConnected.into())
+        let entry = self.entries.get_mut(&key).ok_or(ErrorKind::NotConnected)?;
+        let peer = self.credentials.as_ref().zip(entry.peer_certificate.as_ref());
+        if peer.is_some_and(|(credentials, it)| credentials.is_key_revoked(it)) {
+            return Err(io::Error::other("the gateway's key is revoked"));
+        }
+        Ok(entry)
     }
 }
 
@@ -159,13 +176,14 @@ impl Network for Sockets {
     }
 
     fn poll_connected(&mut self, key: SocketKey) -> io::Result<bool> {
-        let is_connected = self.get_entry(key)?.stream.handshake()?;
-        let chain = self.get_stream(key).and_then(Stream::peer_certificates);
-        if chain.zip(self.credentials.as_ref()).is_some_and(|(chain, it)| it.is_peer_revoked(chain))
-        {
-            return Err(io::Error::other("the gateway's key is revoked"));
+        let has_credentials = self.credentials.is_some();
+        let Entry { stream, peer_certificate, .. } = self.get_entry(key)?;
+        let is_connected = stream.handshake()?;
+        if let Some([leaf, ..]) = stream.peer_certificates().filter(|_| has_credentials) {
+            *peer_certificate =
+                Some(CertificateInfo::parse(leaf).map_err(io::Error::other)?.into());
         }
-        Ok(is_connected)
+        self.get_entry(key).map(|_| is_connected)
     }
 
     fn read(&mut self, key: SocketKey, buffer: &mut [u8]) -> io::Result<Option<usize>> {
@@ -253,4 +271,48 @@ fn configure_stream(socket: &Socket) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     socket.set_out_of_band_inline(true)?;
     socket.set_linger(Some(Duration::ZERO))
+}
+
+#[cfg(test)]
+mod tests {
+    use splice_identity::{Authority, DEFAULT_LIFETIME};
+
+    use super::*;
+
+    #[test]
+    fn established_link_fails_once_its_gateway_is_revoked() {
+        let authority = Authority::create_root("test").unwrap();
+        let [own, gateway] = ["agent/a", "gateway/b"].map(|name| {
+            let identity = format!("splice://{name}").parse().unwrap();
+            let pem = authority.issue_certificate(&identity, &[], DEFAULT_LIFETIME).unwrap();
+            let ca_pem = authority.certificate_pem();
+            Credentials::from_pem(ca_pem, &pem.certificate_chain_pem, &pem.private_key_pem).unwrap()
+        });
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let config = gateway.build_control_server_config().into();
+        let server = std::thread::spawn(move || {
+            let mut socket = listener.accept().unwrap().0;
+            rustls::ServerConnection::new(config).unwrap().complete_io(&mut socket).unwrap();
+            socket
+        });
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(4));
+        let mut sockets = Sockets::new(poll.registry().try_clone().unwrap());
+        sockets.credentials = Some(own.clone());
+        let (key, contact) = (
+            SocketKey::Standby(1),
+            GatewayContact { name: "b".into(), address, is_available: true },
+        );
+        sockets.dial_gateway(key, &contact).unwrap();
+        while !sockets.poll_connected(key).unwrap() {
+            poll.poll(&mut events, None).unwrap();
+            events.iter().for_each(|event| _ = sockets.handle_event(event));
+        }
+        sockets.write(key, b"before").unwrap();
+        sockets.write(key, b"").unwrap();
+        let _socket = server.join().unwrap();
+        own.set_revoked_keys(vec![gateway.certificate_info().key_id.clone()]);
+        assert!(sockets.write(key, b"after").is_err());
+        assert!(sockets.read(key, &mut [0; 1]).is_err());
+    }
 }

@@ -13,7 +13,7 @@ use futures_util::{
     stream::{SplitSink, SplitStream},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use splice_identity::{Credentials, Identity, Role};
+use splice_identity::{CertificateInfo, Credentials, Identity, Role};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
@@ -43,9 +43,25 @@ pub struct PeerConnection {
     pub receiver: PeerReceiver,
 }
 
-pub struct PeerSender(SplitSink<Frames, Bytes>);
+pub struct PeerSender(SplitSink<Frames, Bytes>, PeerKey);
 
-pub struct PeerReceiver(SplitStream<Frames>);
+pub struct PeerReceiver(SplitStream<Frames>, PeerKey);
+
+/// No message passes in either direction once the peer's key is revoked.
+#[derive(Clone)]
+struct PeerKey {
+    certificate: CertificateInfo,
+    own_credentials: Credentials,
+}
+
+impl PeerKey {
+    fn check_revocation(&self) -> Result<()> {
+        let CertificateInfo { identity, key_id, .. } = &self.certificate;
+        let is_revoked = self.own_credentials.is_key_revoked(&self.certificate);
+        ensure!(!is_revoked, "key {key_id} of {identity} is revoked");
+        Ok(())
+    }
+}
 
 impl Protocol {
     const ALL: [Self; 3] = [Self::Evacuation, Self::EvacuationCall, Self::SharedAddresses];
@@ -81,7 +97,7 @@ impl PeerConnection {
             let socket = TcpStream::connect(address).await?;
             splice_io::socket::configure_link(&socket)?;
             let connector = TlsConnector::from(Arc::new(config));
-            Self::new(connector.connect(address.ip().into(), socket).await?.into())
+            Self::new(connector.connect(address.ip().into(), socket).await?.into(), credentials)
         };
         let result = timeout(HANDSHAKE_TIMEOUT, connect).await.unwrap_or_else(|it| Err(it.into()));
         result.with_context(|| format!("cannot connect to gateway {name} at {address}"))
@@ -93,7 +109,8 @@ impl PeerConnection {
         config.alpn_protocols = Protocol::ALL.map(Protocol::get_alpn).into();
         splice_io::socket::configure_link(&socket)?;
         let handshake = TlsAcceptor::from(Arc::new(config)).accept(socket);
-        let connection = Self::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())?;
+        let connection =
+            Self::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into(), credentials)?;
         let Self { identity, protocol, .. } = &connection;
         ensure!(
             identity.role() == protocol.get_client_role(),
@@ -102,20 +119,26 @@ impl PeerConnection {
         Ok(connection)
     }
 
-    fn new(stream: TlsStream<TcpStream>) -> Result<Self> {
+    fn new(stream: TlsStream<TcpStream>, credentials: &Credentials) -> Result<Self> {
         let (_, session) = stream.get_ref();
-        let identity = Identity::from_peer_certificates(session.peer_certificates())?;
+        let leaf = session.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
+        let certificate = CertificateInfo::parse(leaf)?;
+        let identity = certificate.identity.clone();
+        let key = PeerKey { certificate, own_credentials: credentials.clone() };
+        key.check_revocation()?;
         let is_selected = |it: &Protocol| session.alpn_protocol() == Some(&it.get_alpn());
         let protocol = Protocol::ALL.into_iter().find(is_selected).context("no ALPN protocol")?;
         let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_codec();
         let (sink, frames) = Framed::new(stream, codec).split();
-        Ok(Self { identity, protocol, sender: PeerSender(sink), receiver: PeerReceiver(frames) })
+        let (sender, receiver) = (PeerSender(sink, key.clone()), PeerReceiver(frames, key));
+        Ok(Self { identity, protocol, sender, receiver })
     }
 }
 
 impl PeerSender {
     /// Waits while the socket is full.
     pub async fn send_message(&mut self, message: &impl Serialize) -> Result<()> {
+        self.1.check_revocation()?;
         Ok(self.0.send(postcard::to_vec(message)?.into()).await?)
     }
 }
@@ -124,6 +147,7 @@ impl PeerReceiver {
     /// Waits for the next message. It is cancel safe.
     pub async fn receive_message<T: DeserializeOwned>(&mut self) -> Result<T> {
         let frame = self.0.next().await.context("the peer has closed the connection")??;
+        self.1.check_revocation()?;
         postcard::from_bytes_exact(&frame).context("the peer's message is malformed")
     }
 }

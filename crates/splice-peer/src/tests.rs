@@ -57,3 +57,26 @@ async fn gateway_of_another_cluster_is_refused() {
         .map(|identity| issue_credentials(&Authority::create_root("test").unwrap(), identity));
     assert!(send_greeting(&client, &server, Protocol::Evacuation).await.is_err());
 }
+
+#[tokio::test]
+async fn revocation_ends_an_established_connection_and_refuses_the_next() {
+    let authority = Authority::create_root("test").unwrap();
+    for is_by_name in [false, true] {
+        let [client, server] =
+            ["gateway/a", "gateway/b"].map(|it| issue_credentials(&authority, it));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, protocol) = (listener.local_addr().unwrap(), Protocol::Evacuation);
+        let dial = PeerConnection::dial_gateway(&client, "b", address, protocol);
+        let accept =
+            async { PeerConnection::accept_peer(&server, listener.accept().await?.0).await };
+        let (mut dialled, mut accepted) = tokio::try_join!(dial, accept).unwrap();
+        match is_by_name {
+            true => server.set_revoked_subjects([("gateway/a".into(), Default::default())].into()),
+            false => server.set_revoked_keys(vec![client.certificate_info().key_id.clone()]),
+        }
+        dialled.sender.send_message(&7_u8).await.unwrap();
+        assert!(accepted.receiver.receive_message::<u8>().await.is_err());
+        assert!(accepted.sender.send_message(&7_u8).await.is_err());
+        assert!(send_greeting(&client, &server, protocol).await.is_err());
+    }
+}

@@ -114,7 +114,7 @@ impl Caller {
         consensus: &Consensus,
     ) -> Result<(), ApiError> {
         if let Some(key) = self.describe_key() {
-            consensus.replica.get_keys().check_key(&key)?;
+            consensus.check_key_locally(&key)?;
             consensus.wait_for_barrier().await?;
         }
         self.check_key(consensus).await

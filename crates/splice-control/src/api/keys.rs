@@ -53,13 +53,25 @@ pub(super) async fn revoke_keys(
             format!("target {target:?} is neither a key id nor ROLE/NAME, such as operator/admin");
         return Err(ApiError::new(ErrorCode::InvalidRequest, message));
     }
-    // A gateway uses its newest key.
+    // A node uses its newest key.
     let keys = call.consensus.read_map().await?.keys().clone();
     let is_in_use = |key: &Key| {
         (key.subject == target || key.key_id == target)
             && keys.get_active_keys(&key.subject).last() == Some(&key.key_id)
     };
-    if let Some(key) = keys.list_keys().into_iter().find(is_in_use).filter(|_| !call.query.force)
+    let used_key = keys.list_keys().into_iter().find(is_in_use);
+    let subject = used_key.as_ref().map_or(&target, |key| &key.subject);
+    // The other nodes would go on replicating to it.
+    if let Some(name) = subject.strip_prefix("control/")
+        && call.consensus.list_members().iter().any(|member| member.name == name)
+    {
+        let message = format!(
+            "control node {name} is a member and uses that key: run `splice member remove {name}`, \
+             which revokes it"
+        );
+        return Err(ApiError::new(ErrorCode::Refused, message));
+    }
+    if let Some(key) = used_key.filter(|_| !call.query.force)
         && let Some(name) = key.subject.strip_prefix("gateway/")
     {
         check_no_clients(&call, name).await?;

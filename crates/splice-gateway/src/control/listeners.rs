@@ -342,6 +342,11 @@ impl Listeners {
 
     fn bind_socket(&mut self, key: SocketKey) -> std::io::Result<State> {
         if key.kind == SocketKind::Udp {
+            // With `reuse_port` the bind would succeed, but their group would steer nothing to it.
+            if self.quic.sockets.has_overlapping_listener(key.address) {
+                let message = "the clients of a former QUIC URL still use that address";
+                return Err(std::io::Error::new(std::io::ErrorKind::AddrInUse, message));
+            }
             return self.udp.bind_listener(key.address, None).map(State::Udp);
         } else if key.kind == SocketKind::Quic {
             return Ok(State::Quic { _listener: self.quic.bind_listener(key.address, None)? });

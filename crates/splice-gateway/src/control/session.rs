@@ -7,6 +7,7 @@ mod upgrade;
 
 use std::{
     cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use splice_api::{
     Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayProfile, GatewayRegistration,
-    GatewayStop, GatewayView, HEARTBEAT_INTERVAL, ServiceTraffic, path,
+    GatewayStop, GatewayView, HEARTBEAT_INTERVAL, Revocations, ServiceTraffic, path,
 };
 use splice_client::ControlClient;
 use splice_gateway_core::{Service, ServiceTable};
@@ -329,10 +330,24 @@ impl Session {
             "another process registered as gateway {}",
             peer.name
         );
+        group.summary.iter().for_each(|it| self.apply_revocations(&it.revocations));
         self.data_path.quic.publish_group(group, incarnation);
         *self.data_path.activity.peers.lock() = group.peers.clone();
         self.is_drain_requested.set(peer.is_draining);
         Ok(peer.incarnation == incarnation)
+    }
+
+    /// Makes the peer port refuse revoked keys, and end their connections.
+    fn apply_revocations(&self, revocations: &Revocations) {
+        let credentials = &self.data_path.credentials;
+        credentials.set_revoked_keys(revocations.keys.keys().cloned().collect());
+        let Some(exempt_keys) = &revocations.exempt_keys else { return };
+        let subjects = revocations.min_issue_times_s.keys();
+        let mut admitted = BTreeMap::from_iter(subjects.map(|it| (it.clone(), BTreeSet::new())));
+        for (key_id, subject) in exempt_keys {
+            admitted.entry(subject.clone()).or_default().insert(key_id.clone());
+        }
+        credentials.set_revoked_subjects(admitted);
     }
 
     fn update_admission(&self) {

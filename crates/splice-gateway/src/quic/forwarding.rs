@@ -34,6 +34,13 @@ pub(super) enum Owner {
 }
 
 impl Roster {
+    /// Returns whether a registered gateway may have sent from `sender`. One that has left the
+    /// roster still has the key. The port is ignored, because a stale roster misses restarts.
+    pub(super) fn is_peer_address(&self, sender: SocketAddr) -> bool {
+        let mut addresses = self.peers.iter().map(|peer| peer.forwarding_address);
+        addresses.any(|address| address.is_none_or(|it| it.ip() == sender.ip()))
+    }
+
     pub(super) fn find_owner(&self, gateway_id: GatewayId) -> Owner {
         if gateway_id == to_gateway_id(self.own_incarnation) {
             return Owner::Nobody;

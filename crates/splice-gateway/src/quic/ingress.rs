@@ -217,6 +217,10 @@ impl QuicDriver {
                     sockets.peer_datagram_sender.try_send((buffer[..envelope_len].into(), sender));
                 return true;
             };
+            if self.successor_socket.is_none() && !self.roster.is_peer_address(sender) {
+                resources.recorder.metrics.quic_dropped_packets.inc();
+                return true;
+            }
             let Envelope { path, is_returned, packet } = envelope;
             if let Some(listener) = &sockets.find_listener(path.public_address) {
                 let hop = if is_returned { Hop::Returned } else { Hop::FromGateway };

@@ -61,6 +61,14 @@ impl Sockets {
         listeners
     }
 
+    pub(crate) fn has_overlapping_listener(&self, address: SocketAddr) -> bool {
+        self.listeners.read().iter().any(|(&other, listener)| {
+            let is_overlapping =
+                [other, to_wildcard(other)].contains(&address) || other == to_wildcard(address);
+            is_overlapping && listener.strong_count() > 0
+        })
+    }
+
     pub(crate) fn find_listener(&self, public_address: SocketAddr) -> Option<Arc<Listener>> {
         let listeners = self.listeners.read();
         [public_address, to_wildcard(public_address)]

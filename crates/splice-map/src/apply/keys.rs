@@ -3,13 +3,24 @@
 use std::sync::Arc;
 
 use splice_api::{ApiError, Revocations};
-use splice_proto::id::ServiceId;
+use splice_proto::id::{Incarnation, ServiceId};
 
-use crate::{KeyRegistry, KeyUse, RouteMap, Topic, state::not_found_error};
+use crate::{Decision, KeyRegistry, KeyUse, RouteMap, Topic, state::not_found_error};
 
 impl RouteMap {
     pub fn keys(&self) -> &Arc<KeyRegistry> {
         &self.cluster.keys
+    }
+
+    /// Fails if `key` is revoked, or needs an admission. While a restore has yet to learn the lost
+    /// cluster's admissions, that is no final answer.
+    pub fn check_key(&self, key: &KeyUse) -> Result<bool, ApiError> {
+        self.keys().check_key(key).or_else(|error| {
+            if !self.keys().is_key_revoked(&key.key_id) && !key.is_user() {
+                self.check_revocations_known(None)?;
+            }
+            Err(error)
+        })
     }
 
     pub(super) fn get_keys_mut(&mut self) -> &mut KeyRegistry {
@@ -50,6 +61,7 @@ impl RouteMap {
         let previous_time_s =
             if self.cluster.is_version_4() { self.keys().get_min_issue_time_s(target) } else { 0 };
         let min_issue_time_s = min_issue_time_s.map(|time_s| time_s.max(previous_time_s));
+        let used_keys = self.list_used_gateway_keys();
         let keys = self.get_keys_mut();
         let gateway_key_count = keys.list_revoked_gateway_keys().len();
         if target.contains('/') {
@@ -65,8 +77,24 @@ impl RouteMap {
                 true
             });
         }
+        // Off the roster, it gets no outbound connection, vetoes no move, and its peers ignore it.
+        for (name, incarnation, key_id) in used_keys {
+            if self.cluster.is_version_6() && self.keys().is_key_revoked(&key_id) {
+                self.apply_decision(Decision::ExpireGateway { name, incarnation });
+            }
+        }
         self.publish_revocations();
         Ok(())
+    }
+
+    /// Returns the name, incarnation and newest key of each registered gateway.
+    fn list_used_gateway_keys(&self) -> Vec<(String, Incarnation, String)> {
+        let peers = self.cluster.iter_gateways().map(|(_, gateway)| &gateway.peer);
+        let used_keys = peers.filter_map(|peer| {
+            let key_id = self.keys().get_active_keys(&format!("gateway/{}", peer.name)).last()?;
+            Some((peer.name.clone(), peer.incarnation, key_id.clone()))
+        });
+        used_keys.collect()
     }
 
     /// Keeps a restore from making the join tokens of a service valid again.

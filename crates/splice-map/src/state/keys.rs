@@ -38,7 +38,18 @@ pub struct KeyUse {
     pub issued_at_s: u64,
 }
 
+impl KeyUse {
+    pub(crate) fn is_user(&self) -> bool {
+        !["gateway/", "agent/"].iter().any(|role| self.subject.starts_with(role))
+    }
+}
+
 impl KeyRegistry {
+    /// Returns whether `key_id` itself is revoked, which no admission reverses.
+    pub fn is_key_revoked(&self, key_id: &str) -> bool {
+        self.revoked.contains_key(key_id)
+    }
+
     /// Returns whether the key is recorded, or fails if it is revoked or needs an admission.
     pub fn check_key(&self, key: &KeyUse) -> Result<bool, ApiError> {
         let (is_recorded, KeyUse { subject, key_id, .. }) = (self.check_issue_time(key)?, key);

@@ -189,6 +189,22 @@ fn key_that_is_used_before_the_revocations_arrive_needs_an_admission() {
 }
 
 #[test]
+fn gateway_key_that_was_admitted_after_the_backup_is_never_refused_for_good() {
+    let mut fleet = Fleet::with_service();
+    let key = KeyUse { subject: "gateway/g1".into(), ..build_fast_clock_key("admitted") };
+    let (target, min_issue_time_s) = (key.subject.clone(), Some(10));
+    fleet.apply(Command::RevokeKeys { target, kept_key_id: None, min_issue_time_s }).unwrap();
+    let backup = fleet.map.encode_snapshot();
+    assert_eq!(fleet.map.check_key(&key).unwrap_err().code, ErrorCode::Forbidden);
+    admit_key(&mut fleet, key.clone());
+    let inventory = build_inventory(&fleet, *INVENTORY_VERSIONS.last().unwrap());
+    LostCluster::start_restore(&mut fleet, &backup);
+    assert_eq!(fleet.map.check_key(&key).unwrap_err().code, ErrorCode::Unavailable);
+    send_inventory(&mut fleet, "g0", inventory);
+    assert_eq!(fleet.map.check_key(&key), Ok(true));
+}
+
+#[test]
 fn backup_admits_no_key_of_a_name_that_was_revoked_later() {
     let (mut fleet, key) = (Fleet::with_service(), build_fast_clock_key("1"));
     fleet.apply(Command::RecordKey(key.clone())).unwrap();

@@ -55,6 +55,13 @@ struct LinkSocket<K> {
     held_output: VecDeque<(u64, Vec<u8>, Reservation)>,
 }
 
+impl<S: crate::Service, K: Socket> super::Instance<S, K> {
+    /// Iterates over the sockets of the gateways' links.
+    pub fn iter_link_sockets(&self) -> impl Iterator<Item = &K> {
+        self.links.sockets.values().map(|socket| &socket.stream)
+    }
+}
+
 impl<K: Socket> Links<K> {
     pub(super) fn new() -> Self {
         let (sockets, socket_keys, write_buffer) = Default::default();

@@ -13,6 +13,7 @@ use aws_lc_rs::{
     rand,
 };
 use serde::{Deserialize, Serialize};
+use splice_api::GatewayPeer;
 use splice_gateway_core::{HolderAnswer, HolderQuery};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -95,6 +96,12 @@ impl Session {
     }
 
     fn handle_peer_datagram(&self, mut datagram: Vec<u8>, sender: SocketAddr) -> Option<()> {
+        // A gateway that has left the roster still has the key.
+        let is_sender = |it: &GatewayPeer| {
+            it.forwarding_address
+                .is_some_and(|it| (it.ip(), it.port()) == (sender.ip(), sender.port()))
+        };
+        self.services.borrow().get_group()?.peers.iter().find(|it| is_sender(it))?;
         let key = self.derive_peer_key()?;
         match PeerMessage::open(&key, &mut datagram)? {
             PeerMessage::Queries(queries) => {
