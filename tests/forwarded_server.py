@@ -97,9 +97,11 @@ def get_service_directory(cluster: Cluster, name: str) -> Path:
 
 def list_descendants(pid: int) -> list[int]:
     children: list[int] = []
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            children += map(int, path.read_text().split())
+    # The process, or one of its threads, may exit meanwhile.
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                children += map(int, path.read_text().split())
     return [it for child in children for it in [child, *list_descendants(child)]]
 
 

@@ -196,7 +196,10 @@ def test_move_fails_if_only_its_target_cannot_reach_the_gateway(scenario: Scenar
     commit_transaction(scenario.client)
 
 
-def test_keepalive_detects_a_vanished_destination_after_a_move(lab: Lab) -> None:
+@pytest.mark.parametrize("is_half_closed", [False, True])
+def test_keepalive_detects_a_vanished_destination_after_a_move(
+    lab: Lab, is_half_closed: bool
+) -> None:
     with (
         Destination(DATABASE_IP) as destination,
         EvaluatingClient(create_server(lab, NAME, build_evaluating_command())) as client,
@@ -205,6 +208,8 @@ def test_keepalive_detects_a_vanished_destination_after_a_move(lab: Lab) -> None
         options = socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT
         client.execute(f"[probing.setsockopt({socket.IPPROTO_TCP}, it, 2) for it in {options}]")
         client.execute("probing.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)")
+        if is_half_closed:
+            client.execute("probing.shutdown(socket.SHUT_WR)")
         move_service(lab, NAME)
         rules = f"""table inet vanished {{ chain input {{ type filter hook input priority 0;
             tcp dport {destination.address[1]} drop; }}; }}"""

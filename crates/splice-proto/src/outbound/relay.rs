@@ -151,11 +151,14 @@ impl Relay {
         if matches!(self.socket, SocketState::Requested | SocketState::Accepted) {
             return Step::AfterEvent;
         }
-        self.notice.take_if(|notice| {
-            self.abort_cause.is_some()
-                || tunnel.send_datagram(stream, &encode_payload(notice))
-                || self.has_input_ended
-        });
+        if let Some(notice) = self.notice.take().filter(|_| self.abort_cause.is_none()) {
+            let payload = encode_payload(&notice);
+            if self.has_input_ended {
+                tunnel.send_late_datagram(stream, &payload);
+            } else if !tunnel.send_datagram(stream, &payload) {
+                self.notice = Some(notice);
+            }
+        }
         if matches!(self.notice, Some(Notice::Connected)) {
             return Step::At(now + MIN_POLL_INTERVAL);
         }

@@ -6,7 +6,7 @@ use super::{
     Event, PausedEvents, Tunnel,
     drain::{DRAIN_REQUEST, RESUME_REQUEST},
     get_initial_credit, is_opened_by_gateway,
-    send::wait_for_capacity,
+    send::{LATE_DATAGRAM_TAG, wait_for_capacity},
     stream::{Directions, Stream},
 };
 use crate::{
@@ -134,6 +134,9 @@ impl<T> Tunnel<T> {
             StreamFrame::Credit(0) if data == DRAIN_REQUEST => Event::DrainRequested { stream: id },
             StreamFrame::Credit(0) if data == RESUME_REQUEST => {
                 Event::ResumeRequested { stream: id }
+            }
+            StreamFrame::Credit(0) if data.first() == Some(&LATE_DATAGRAM_TAG) => {
+                Event::Datagram { connection: id, data: &data[1..] }
             }
             StreamFrame::Credit(0) if stream.annotations.apply_payload(data) => return None,
             StreamFrame::Credit(amount) => {

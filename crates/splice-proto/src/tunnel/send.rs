@@ -127,6 +127,15 @@ impl<T> Tunnel<T> {
         is_accepted
     }
 
+    /// Like [`Self::send_datagram`], for a stream whose sending direction has ended. A peer of
+    /// release 0.5.0 ignores it.
+    pub(crate) fn send_late_datagram(&mut self, id: StreamId, data: &[u8]) {
+        if self.streams.get(&id).is_some() {
+            let payload = [&[LATE_DATAGRAM_TAG], data].concat();
+            self.writer.send_frame(id, StreamFrame::Credit(0), &payload);
+        }
+    }
+
     /// Returns the number of writes and datagrams that were logged since the last call.
     pub fn take_sent_message_count(&mut self) -> u64 {
         std::mem::take(&mut self.writer.message_count)
@@ -322,6 +331,9 @@ impl<T> Tunnel<T> {
         }
     }
 }
+
+/// The first byte of a payload that makes `Credit(0)` a datagram.
+pub(super) const LATE_DATAGRAM_TAG: u8 = 16;
 
 fn is_open<T>(stream: &Stream<T>) -> bool {
     stream.send_state == SendState::Open

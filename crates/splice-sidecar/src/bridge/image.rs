@@ -193,6 +193,12 @@ impl Bridge {
         Some(match (&mut self.images.transfer, &self.isolation) {
             (Transfer::Target(target), _) => target.restore_part(key, part),
             (Transfer::OfferAccepted, Some(isolation)) => {
+                let mut addresses = self.images.exposed_addresses.iter();
+                if let Err(cause) =
+                    addresses.try_for_each(|&it| crate::network::check_exposed_address(it))
+                {
+                    return Some(Err(cause.into()));
+                }
                 // The skeleton repeats a `connect` in progress, which must wait for the activation.
                 isolation.host_relay.direct().pause_admission();
                 let (arguments, namespaces) =

@@ -124,6 +124,9 @@ impl Service for Bridge {
         // No takeover waits for a finished service, so it gets the longer timeout.
         let reason = if is_finished { StopReason::Terminated } else { reason };
         let has_work = reason == StopReason::Terminated;
+        if let Some(isolation) = self.isolation.as_mut().filter(|_| has_work) {
+            isolation.host_relay.extend_flush(std::time::Instant::now() + STOP_WORK_TIMEOUT);
+        }
         if let Some(Process { child, .. }) = &mut self.process {
             child.finish_stop(reason, if has_work { STOP_WORK_TIMEOUT } else { Duration::ZERO });
         }
