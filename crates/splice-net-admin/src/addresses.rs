@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    net::IpAddr,
+    net::{IpAddr, Ipv6Addr},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -14,30 +15,51 @@ use procfs::net::TcpState;
 /// Tells these routes from the one that the kernel adds for an assigned address.
 const ROUTE_METRIC: &str = "7400";
 /// With these minimums the kernel names only an interface's own addresses in ARP.
-const ARP_SETTINGS: [(&str, u8); 2] = [("arp_ignore", 1), ("arp_announce", 2)];
+const IPV4_SETTINGS: [(&str, RangeInclusive<i32>); 2] =
+    [("arp_ignore", 1..=i32::MAX), ("arp_announce", 2..=i32::MAX)];
+/// The machine that still has the address would answer the duplicate address detection.
+const IPV6_SETTINGS: [(&str, RangeInclusive<i32>); 1] = [("accept_dad", i32::MIN..=0)];
 
 /// Addresses that sockets may use although no interface has them, until this is dropped. The
 /// machine does not announce them to its neighbours.
 pub struct PendingAddresses {
     ips: Vec<IpAddr>,
-    replaced_settings: Vec<(PathBuf, u8)>,
+    replaced_settings: Vec<(PathBuf, i32)>,
 }
 
 impl PendingAddresses {
     /// It needs `CAP_NET_ADMIN`.
     pub fn add_routes(interface: &str, ips: &[IpAddr]) -> Result<Self> {
         let mut pending = Self { ips: ips.into(), replaced_settings: Vec::new() };
-        for (key, minimum) in ARP_SETTINGS.into_iter().filter(|_| ips.iter().any(IpAddr::is_ipv4)) {
-            let path = Path::new("/proc/sys/net/ipv4/conf").join(interface).join(key);
-            let describe_error = || format!("cannot raise {} to {minimum}", path.display());
-            let value = fs::read_to_string(&path).with_context(describe_error)?.trim().parse()?;
-            if value < minimum {
-                fs::write(&path, minimum.to_string()).with_context(describe_error)?;
-                pending.replaced_settings.push((path, value));
-            }
+        if ips.iter().any(IpAddr::is_ipv4) {
+            pending.clamp_settings("ipv4", interface, &IPV4_SETTINGS)?;
+        }
+        if ips.iter().any(IpAddr::is_ipv6) {
+            pending.clamp_settings("ipv6", interface, &IPV6_SETTINGS)?;
         }
         ips.iter().try_for_each(|&ip| change_route("replace", ip))?;
         Ok(pending)
+    }
+
+    fn clamp_settings(
+        &mut self,
+        family: &str,
+        interface: &str,
+        settings: &[(&str, RangeInclusive<i32>)],
+    ) -> Result<()> {
+        for (key, range) in settings {
+            let path =
+                Path::new("/proc/sys/net").join(family).join("conf").join(interface).join(key);
+            let describe_error = || format!("cannot change {}", path.display());
+            let value: i32 =
+                fs::read_to_string(&path).with_context(describe_error)?.trim().parse()?;
+            if !range.contains(&value) {
+                let clamped_value = value.clamp(*range.start(), *range.end());
+                fs::write(&path, clamped_value.to_string()).with_context(describe_error)?;
+                self.replaced_settings.push((path, value));
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the routes for `ips`, which may be those of an earlier process.
@@ -69,6 +91,20 @@ pub fn list_assigned_ips() -> Result<Vec<IpAddr>> {
     ips.sort_unstable();
     ips.dedup();
     Ok(ips)
+}
+
+/// Returns the assigned IPv6 addresses that get no packets, because their duplicate address detection
+/// is running or has failed.
+pub fn list_tentative_ips() -> Result<Vec<IpAddr>> {
+    const PATH: &str = "/proc/net/if_inet6";
+    let parse_row = |row: &str| {
+        let mut fields = row.split_whitespace();
+        let ip = Ipv6Addr::from(u128::from_str_radix(fields.next()?, 16).ok()?);
+        let flags = u32::from_str_radix(fields.nth(3)?, 16).ok()?;
+        (flags & libc::IFA_F_TENTATIVE != 0).then_some(ip.into())
+    };
+    let table = fs::read_to_string(PATH).with_context(|| format!("cannot read {PATH}"))?;
+    Ok(table.lines().filter_map(parse_row).collect())
 }
 
 /// Counts the connections in `networks` that only the kernel holds: those that are not accepted yet, and

@@ -14,7 +14,9 @@ mod steering;
 mod syscalls;
 pub mod tcp;
 
-pub use addresses::{PendingAddresses, count_ownerless_sockets, list_assigned_ips};
+pub use addresses::{
+    PendingAddresses, count_ownerless_sockets, list_assigned_ips, list_tentative_ips,
+};
 pub use connection_table::ConnectionTable;
 pub use conntrack::delete_conntrack_entries;
 pub use fragments::Reassembler;

@@ -6,6 +6,7 @@
 mod activity;
 mod flows;
 mod helper;
+mod history;
 mod messages;
 mod options;
 mod outbound;
@@ -15,12 +16,13 @@ mod tap;
 mod target;
 mod worker;
 
-use std::{net::TcpListener, rc::Rc, sync::Arc, thread, time::Duration};
+use std::{cell::RefCell, net::TcpListener, rc::Rc, sync::Arc, thread, time::Duration};
 
 pub(crate) use activity::Activity;
 use anyhow::{Context, Result};
 use helper::HelperClient;
 pub(crate) use helper::run_helper;
+use history::RoleHistory;
 pub use options::EvacuationOptions;
 pub(crate) use shared::{FlowKey, SharedDatagrams};
 use shared::{HeldFlows, SharedRouter};
@@ -50,6 +52,7 @@ struct Resources {
     helper: HelperClient,
     /// `None` without `evacuation.shared_networks`.
     shared: Option<Rc<SharedRouter>>,
+    history: RefCell<RoleHistory>,
 }
 
 /// Serves the peer port on its own thread, until the returned sender is dropped.
@@ -67,8 +70,8 @@ pub(crate) fn spawn_thread(
     let (guard, stop) = oneshot::channel();
     thread::Builder::new().name("evacuation".into()).spawn(move || {
         let helper = HelperClient { data_directory: data_path.config.data_directory.clone() };
-        let resources =
-            Rc::new(Resources { data_path, options, helper, shared: shared.map(Rc::new) });
+        let (shared, history) = (shared.map(Rc::new), RefCell::default());
+        let resources = Rc::new(Resources { data_path, options, helper, shared, history });
         let tasks = LocalSet::new();
         tasks.spawn_local(accept_peers(listener, resources));
         let _ = tasks.block_on(&runtime, stop);

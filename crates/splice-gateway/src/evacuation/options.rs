@@ -122,10 +122,14 @@ impl EvacuationOptions {
         self.shared_networks.iter().any(|network| network.contains(ip))
     }
 
-    /// Returns the movable addresses that the machine has now.
+    /// Returns the movable addresses that the machine has now, and can use.
     pub(crate) fn list_own_ips(&self) -> Result<Vec<IpAddr>> {
         let mut ips = splice_net_admin::list_assigned_ips()?;
         ips.retain(|ip| self.is_movable(ip));
+        if ips.iter().any(IpAddr::is_ipv6) {
+            let tentative_ips = splice_net_admin::list_tentative_ips()?;
+            ips.retain(|ip| !tentative_ips.contains(ip));
+        }
         Ok(ips)
     }
 

@@ -1,5 +1,7 @@
 //! `splice gateway evacuate`.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use splice_api::{
@@ -13,6 +15,8 @@ use crate::operator::{
     parse::parse_name,
     session::{Progress, Session},
 };
+
+const RECHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct EvacuateArguments {
@@ -62,6 +66,16 @@ pub async fn evacuate_gateways(
             let started = send_request(session, name, request).await?;
             check_refusals(std::slice::from_ref(&started))?;
             evacuations.push(wait_for_evacuation(session, name).await?);
+        }
+        // Another command may have chosen an earlier gateway as its target meanwhile.
+        for name in names.iter().rev().skip(1) {
+            let request = session.client.get(fill_parameter(path::GATEWAY_EVACUATION, name));
+            // One that does not answer may be powered off already.
+            let request = request.timeout(RECHECK_TIMEOUT);
+            if let Ok(GatewayEvacuation { state: State::Failed, detail, .. }) = request.send().await
+            {
+                bail!("gateway {name} was evacuated, but {}", detail.unwrap_or_default());
+            }
         }
     }
     Ok(evacuations)

@@ -10,7 +10,7 @@ use std::{
     path::Path,
     process::Stdio,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -19,7 +19,10 @@ use rustix::thread::{CapabilitySet, capabilities};
 use serde_bytes::ByteBuf;
 use socket2::Socket;
 use splice_net_admin::{FenceTable, Flow, PendingAddresses, Steering, tcp, tcp::SocketRecord};
-use tokio::{process::Command, time::timeout};
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
 
 use super::{Answer, BatchCall, Call, HookAction, PROTOCOL_VERSION, SOCKET_NAME, Side};
 use crate::{
@@ -31,6 +34,9 @@ use crate::{
 const LOCK_FILE: &str = "network-helper.lock";
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const HOOK_TIMEOUT: Duration = Duration::from_secs(60);
+/// With the kernel's defaults, it takes up to 2 s.
+const DUPLICATE_DETECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A large batch gets one more thread for each this many sockets.
 const SOCKETS_PER_THREAD: usize = 32;
 const MAX_THREAD_COUNT: usize = 8;
@@ -214,9 +220,18 @@ impl Helper<'_> {
         let name = format!("evacuation.address_hook {verb} {ip}");
         run_command(&name, &self.options.address_hook, [verb, &ip.to_string()]).await?;
         ensure!(
-            self.options.list_own_ips()?.contains(&ip) == should_have_ip,
+            splice_net_admin::list_assigned_ips()?.contains(&ip) == should_have_ip,
             "{name} has succeeded, but has not changed the machine's addresses"
         );
+        let deadline = Instant::now() + DUPLICATE_DETECTION_TIMEOUT;
+        while should_have_ip && !self.options.list_own_ips()?.contains(&ip) {
+            ensure!(
+                Instant::now() < deadline,
+                "{name} has succeeded, but the address has not passed duplicate address detection: \
+                 delete it, and make the hook add it with nodad"
+            );
+            sleep(POLL_INTERVAL).await;
+        }
         tracing::info!("ran {name}");
         Ok(())
     }

@@ -24,7 +24,7 @@ const MAX_LISTED_SERVICE_COUNT: usize = 10;
 
 /// Fills in the plan's addresses and the target's boot id. Returns the blockers.
 pub(super) async fn complete_plan(plan: &mut Plan, resources: &Resources) -> Vec<String> {
-    let Resources { data_path, options, helper, shared } = resources;
+    let Resources { data_path, options, helper, shared, .. } = resources;
     let own_ips = options.list_own_ips().map(|ips| plan.public_ips = ips);
     let deadline = Instant::now() + PROBE_TIMEOUT;
     let mut survey = run_survey(data_path).await;

@@ -205,6 +205,10 @@ impl Link {
                     );
                     continue;
                 }
+                // Nothing depends on the target yet.
+                Ok((_, Err(reason))) if !self.router.borrow().is_forwarding => {
+                    return describe_refusal(plan, &reason);
+                }
                 Ok((_, Err(reason))) => describe_refusal(plan, &reason),
                 Err(error) => error,
             };

@@ -19,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use splice_api::{EvacuationCall, GatewayEvacuation, GatewayEvacuationState as State};
 use tokio::{sync::Mutex, task::spawn_local, time::sleep};
@@ -133,10 +133,25 @@ impl Evacuations {
             }
         }
         let remaining_connection_count = self.resources.data_path.admission.count_clients() as u64;
-        self.latest
-            .borrow()
-            .clone()
-            .map(|it| GatewayEvacuation { remaining_connection_count, ..it })
+        let mut status =
+            GatewayEvacuation { remaining_connection_count, ..self.latest.borrow().clone()? };
+        if status.state == State::Succeeded
+            && let Err(error) = self.check_still_empty()
+        {
+            (status.state, status.detail) =
+                (State::Failed, Some(format!("it cannot be powered off: {error:#}")));
+        }
+        Some(status)
+    }
+
+    /// A success means that the machine can be powered off, so it is checked at each report.
+    fn check_still_empty(&self) -> Result<()> {
+        if let Some(source) = self.resources.history.borrow().get_later_source() {
+            bail!("it has become the target of gateway {source}");
+        }
+        let ips = self.resources.options.list_own_ips()?;
+        ensure!(ips.is_empty(), "it has {ips:?} again");
+        Ok(())
     }
 
     fn is_running(&self) -> bool {
@@ -202,6 +217,7 @@ impl Evacuations {
     fn spawn_evacuation(self: Rc<Self>, plan: Plan, guard: ActivityGuard, is_resumed: bool) {
         tracing::info!(plan.target, ?plan.public_ips, is_resumed, "evacuating the gateway");
         self.latest.replace(Some(self.describe_plan(&plan, State::Running)));
+        self.resources.history.borrow_mut().record_own_evacuation();
         self.set_evacuating(true);
         spawn_local(async move {
             let result = async {

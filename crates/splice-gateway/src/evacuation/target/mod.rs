@@ -159,8 +159,15 @@ async fn open_session(
     }
     let guard = check_evacuation(&source, &hello, resources).await?;
     if hello.target_boot_id.is_none() {
+        resources.history.borrow_mut().record_check(&source);
         return resources.helper.check_helper().await.map(|()| Weak::new());
     }
+    // Its operator may be powering it off.
+    ensure!(
+        !resources.history.borrow().is_check_outdated(&source),
+        "its own evacuation has started since the check"
+    );
+    resources.history.borrow_mut().record_session(&source);
     let session = current.insert(Session::open(source, hello, guard, resources).await?);
     Ok(Arc::downgrade(&session.steering))
 }
