@@ -280,6 +280,13 @@ mod tests {
     }
 
     #[test]
+    fn secret_memory_refuses_by_name() {
+        let text = b"1000-2000 rw-s 00000000 00:0f 7   /secretmem (deleted)\n";
+        let cause = parse_mappings(text).unwrap()[0].classify().err().unwrap();
+        assert!(cause.to_string().starts_with("maps secret memory"));
+    }
+
+    #[test]
     fn overlapping_lines_keep_their_file_offsets() {
         let text =
             b"1000-3000 r--p 00000000 08:01 7   /a b\n2000-5000 r--p 00001000 08:01 7   /a b\n";
