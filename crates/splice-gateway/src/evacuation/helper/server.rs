@@ -312,10 +312,20 @@ fn map_in_parallel<T: Sync, R: Send>(
     let mut chunks = items.chunks(SOCKETS_PER_THREAD.max(items.len().div_ceil(MAX_THREAD_COUNT)));
     thread::scope(|scope| {
         let first_chunk = chunks.next().unwrap_or_default();
-        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(move || convert_chunk(chunk))));
+        let spawn_thread = |chunk| {
+            thread::Builder::new()
+                .spawn_scoped(scope, move || convert_chunk(chunk))
+                .map_err(|_| chunk)
+        };
+        let threads = Vec::from_iter(chunks.map(spawn_thread));
         let mut results = convert_chunk(first_chunk)?;
         for thread in threads {
-            results.extend(thread.join().expect("a panic ends the process")?);
+            // At a limit of tasks, this thread converts the chunk.
+            results.extend(
+                thread.map_or_else(convert_chunk, |it| {
+                    it.join().expect("a panic ends the process")
+                })?,
+            );
         }
         Ok(results)
     })
