@@ -45,9 +45,11 @@ pub enum FlowCommand {
         report: FlowReport,
         account: FlowAccount,
     },
-    /// Like `Expire`, but it keeps the leases that `silent_gateways` cannot renew.
+    /// Like `Expire`, but it keeps the leases that `silent_gateways` cannot renew. No account is
+    /// awaited from `old_gateways`, which run release 0.5.0.
     Advance {
         silent_gateways: Vec<String>,
+        old_gateways: Vec<String>,
     },
 }
 
@@ -187,7 +189,8 @@ impl RouteMap {
                 self.record_account(gateway, &group, &report, account);
             }
             FlowCommand::Expire => self.expire_flows(None),
-            FlowCommand::Advance { silent_gateways } => {
+            FlowCommand::Advance { silent_gateways, old_gateways } => {
+                old_gateways.iter().for_each(|name| self.forget_reporter(name));
                 let due_at_ms = self.advance_owner_changes(&silent_gateways);
                 self.expire_flows(due_at_ms);
             }

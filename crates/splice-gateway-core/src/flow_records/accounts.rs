@@ -52,6 +52,8 @@ impl OwnerChanges {
     pub fn apply_changes(&mut self, changes: &FormerFlowChanges) -> Vec<(SocketAddr, bool)> {
         let mut finished = changes.finished_addresses.clone();
         if changes.is_complete || changes.record_epoch.is_some() {
+            // Control ignores the accounts of an earlier registration or record epoch.
+            self.entries.values_mut().for_each(|it| (it.is_accounted, it.barrier) = (false, None));
             self.record_epoch = changes.record_epoch;
             self.running_incarnation =
                 changes.running_incarnations.get(&self.gateway_name).copied();

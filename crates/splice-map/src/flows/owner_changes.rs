@@ -67,6 +67,11 @@ struct ChangeRecord {
 }
 
 impl ChangeRecord {
+    fn record_account(&mut self, gateway_name: &str) {
+        self.unaccounted_gateways.remove(gateway_name);
+        self.awaited_gateways.remove(gateway_name);
+    }
+
     fn is_blocking(&self) -> bool {
         self.has_overflow || !self.awaited_gateways.is_empty()
     }
@@ -265,6 +270,8 @@ impl RouteMap {
         report: &FlowReport,
         account: FlowAccount,
     ) {
+        let gateway = self.cluster.get_gateway(&name);
+        let is_current = gateway.is_ok_and(|(_, it)| it.peer.incarnation == report.incarnation);
         let (accounts, now_ms) = (&mut self.cluster.flows.accounts, self.cluster.time_ms);
         for (binding, _) in &report.flows {
             accounts.ip_reporters.entry(binding.public_address.ip()).or_default().clone_from(&name);
@@ -273,10 +280,8 @@ impl RouteMap {
         // a process that has been replaced.
         let previous = accounts.reporters.get(&name);
         if account.record_epoch != accounts.record_epoch
-            || previous.is_some_and(|it| {
-                it.incarnation > report.incarnation
-                    || it.is_stopped && it.incarnation == report.incarnation
-            })
+            || !is_current
+            || previous.is_some_and(|it| it.is_stopped && it.incarnation == report.incarnation)
         {
             return;
         }
@@ -299,22 +304,35 @@ impl RouteMap {
         for (address, version) in accounted {
             self.update_owner_change(group, address, |change| {
                 if change.version == version {
-                    change.unaccounted_gateways.remove(&name);
-                    change.awaited_gateways.remove(&name);
+                    change.record_account(&name);
                 }
             });
+        }
+    }
+
+    /// Stops waiting for the gateway `name`, which has returned to a release without accounts.
+    pub(super) fn forget_reporter(&mut self, name: &str) {
+        let accounts = &mut self.cluster.flows.accounts;
+        let Some(Reporter { group, .. }) = accounts.reporters.remove(name) else { return };
+        for address in Vec::from_iter(accounts.iter_changes(&group).map(|(address, _)| address)) {
+            self.update_owner_change(&group, address, |change| change.record_account(name));
         }
     }
 
     /// Records which gateways cannot renew leases, and ends the quarantines that are over.
     /// Returns when it is due again.
     pub(super) fn advance_owner_changes(&mut self, silent_gateways: &[String]) -> Option<u64> {
+        let roster =
+            BTreeSet::from_iter(self.cluster.iter_gateways().map(|it| it.1.peer.name.clone()));
         let Cluster { flows, expired_gateways, time_ms, .. } = &mut self.cluster;
         let (accounts, now_ms) = (&mut flows.accounts, *time_ms);
         // No gateway could renew a lease while control had no quorum.
         let is_late = flows.next_expiry_at_ms.is_some_and(|it| it + RENEWAL_ALLOWANCE_MS < now_ms);
         let mut due_times_ms = Vec::new();
         accounts.reporters.retain(|name, it| {
+            // A restore can change the roster without a registration.
+            it.unregistered_at_ms =
+                it.unregistered_at_ms.or(Some(now_ms)).filter(|_| !roster.contains(name));
             let is_live = it.unregistered_at_ms.is_none() && !silent_gateways.contains(name);
             let live_since_ms = it.live_since_ms.filter(|_| !is_late).unwrap_or(now_ms);
             it.live_since_ms = is_live.then_some(live_since_ms);

@@ -30,7 +30,12 @@ impl Observation<'_> {
         }
         let silent = self.map.cluster.iter_gateways().filter(|(_, it)| !self.is_gateway_live(it));
         let silent_gateways = silent.map(|(_, it)| it.peer.name.clone()).collect();
-        Command::Flow(FlowCommand::Advance { silent_gateways })
+        let old = self.map.cluster.iter_gateways().filter(|(_, it)| {
+            let release = self.get_gateway_load(it).and_then(|load| load.release);
+            release == Some(splice_api::Release::FIRST_WITH_UDP)
+        });
+        let old_gateways = old.map(|(_, it)| it.peer.name.clone()).collect();
+        Command::Flow(FlowCommand::Advance { silent_gateways, old_gateways })
     }
 
     /// Confirms as many losses as possible, so that a service which keeps losing clients advances.

@@ -26,6 +26,16 @@ fn report_flow(fleet: &mut Fleet, binding: FlowBinding, status: FlowStatus) {
     fleet.apply(Command::Flow(FlowCommand::Report { gateway: "g0".into(), report })).unwrap();
 }
 
+/// Makes owner changes wait for `g0`.
+fn send_account(fleet: &mut Fleet, flows: Vec<(FlowBinding, FlowStatus)>) {
+    let incarnation = crate::restore_changes::get_peer(fleet, "g0").incarnation;
+    let report = FlowReport { incarnation, idle_timeout_ms: IDLE_TIMEOUT_MS, flows };
+    let (record_epoch, owner_changes, is_final) = Default::default();
+    let account = FlowAccount { record_epoch, owner_changes, is_final };
+    let command = FlowCommand::Account { gateway: "g0".into(), report, account };
+    fleet.apply(Command::Flow(command)).unwrap();
+}
+
 /// Returns `is_wildcard` of each former flow, as a node that has loaded a snapshot has it.
 fn list_former_flows(fleet: &Fleet) -> Vec<bool> {
     let map = RouteMap::decode_snapshot(&fleet.map.encode_snapshot()).unwrap();
@@ -89,12 +99,7 @@ fn adopted_former_flow_blocks_no_other_ip() {
 #[test]
 fn lease_does_not_run_while_the_gateway_of_its_ip_is_down() {
     let (mut fleet, binding) = create_fleet("udp://192.0.2.1:7000");
-    let (incarnation, flows) = (Incarnation(1), vec![(binding, FlowStatus::Open)]);
-    let report = FlowReport { incarnation, idle_timeout_ms: IDLE_TIMEOUT_MS, flows };
-    let (record_epoch, owner_changes, is_final) = Default::default();
-    let account = FlowAccount { record_epoch, owner_changes, is_final };
-    let command = FlowCommand::Account { gateway: "g0".into(), report, account };
-    fleet.apply(Command::Flow(command)).unwrap();
+    send_account(&mut fleet, vec![(binding, FlowStatus::Open)]);
     fleet.silence_nodes(&["g0"]);
     fleet.apply(build_deletion("first")).unwrap();
     fleet.run_for(3 * SHORT_LEASE_MS - 1_000);
@@ -104,4 +109,24 @@ fn lease_does_not_run_while_the_gateway_of_its_ip_is_down() {
     assert_eq!(list_former_flows(&fleet), [false]);
     fleet.run_for(4_000);
     assert!(list_former_flows(&fleet).is_empty());
+}
+
+#[test]
+fn owner_change_waits_for_a_quarantine_unless_the_gateway_has_returned_to_an_old_release() {
+    for (release, is_expected) in [(Release::get_current(), true), (Release::FIRST_WITH_UDP, false)]
+    {
+        let (mut fleet, _) = create_fleet("udp://0.0.0.0:7000");
+        send_account(&mut fleet, Vec::new());
+        let load = GatewayHeartbeat { release: Some(release), ..Default::default() };
+        fleet.gateway_loads.insert("g0".into(), load);
+        fleet.apply(build_deletion("first")).unwrap();
+        let is_blocked = |fleet: &Fleet| {
+            let view = unwrap_snapshot(fleet.map.watch_gateway("g1", None));
+            view.former_flows.owner_changes.iter().any(|change| change.is_blocking)
+        };
+        fleet.run_for(QUARANTINE_DELAY.as_millis() as u64 + IDLE_TIMEOUT_MS);
+        assert_eq!(is_blocked(&fleet), is_expected);
+        fleet.run_for(5_000);
+        assert!(!is_blocked(&fleet));
+    }
 }
