@@ -87,10 +87,16 @@ pub fn sleeps_last_although_another_thread_takes_their_signal() {
 
 pub fn thousands_of_threads_move() {
     let mut python = Python::start();
-    python.evaluate("threading.stack_size(1 << 16), (event := threading.Event())");
-    python.evaluate("len(joins := [start_thread(event.wait) for _ in range(4000)])");
+    // The C library starts them without a round trip through the interpreter's lock.
+    python.evaluate("(attributes := ctypes.create_string_buffer(64), thread := ctypes.c_long())");
+    python.evaluate("libc.pthread_attr_init(attributes)");
+    python.evaluate("libc.pthread_attr_setstacksize(attributes, 1 << 16)");
+    let create_thread = "libc.pthread_create(ctypes.byref(thread), attributes, libc.pause, None)";
+    for _ in 0..20 {
+        assert_eq!(python.evaluate(&format!("sum({create_thread} for _ in range(200))")), "0");
+    }
     python.host.move_program();
-    assert_eq!(python.evaluate("event.set() or all(join() for join in joins)"), "True");
+    assert_eq!(python.evaluate("len(os.listdir('/proc/self/task'))"), "4001");
 }
 
 /// The mapping stands for the JDK's library.
