@@ -78,11 +78,10 @@ def test_failover_right_after_a_move_restores_a_part_that_was_wrongly_declared_s
         check_move_keeps_replica(cluster, check_state, "--force")
 
         client.call("fault rewrite")
-        cluster.run_command("move", SERVICE, "--force")
-        client.call("fault none")
-        holder = cluster.get_holder(SERVICE)
-        os.kill(holder["pid"], signal.SIGKILL)
-        cluster.wait_for_new_holder(SERVICE, holder)
+        source_pid = client.pid
+        cluster.run_command("move", SERVICE, "--force", "--no-wait")
+        wait_until(lambda: client.call("ping") and client.pid != source_pid, "the target's reply")
+        os.kill(client.pid, signal.SIGKILL)
         check_state()
 
 
