@@ -5,13 +5,15 @@ import os
 import re
 import signal
 import socket
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import pytest
 from playwright.sync_api import Browser, expect
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, is_process_running, wait_until
+from gateway_upgrade import create_upgrader
 from sidecar_commands import build_python_command, wrap_in_sidecar
 from test_recovery import connect_to_new_service
 from test_status import open_dashboard
@@ -58,6 +60,10 @@ def wait_for_close_record(cluster: Cluster, address: tuple[str, int]) -> dict[st
 
     line = wait_until(find_lines, f"the close log line of {address}")[0]
     return dict(re.findall(r'(\w+)="?([^ "]+)', line))
+
+
+def has_exited(pid: int) -> bool:
+    return not is_process_running(pid)
 
 
 def count_takeovers(cluster: Cluster) -> float:
@@ -139,6 +145,27 @@ def test_forced_takeover_and_restart_show_in_every_record(
         expect(page.locator("#losses .bad")).to_have_text(["restart", "forced takeover"])
         expect(page.locator("#operations")).to_contain_text("state lost")
         expect(page.locator("#completed-moves")).to_contain_text("state and clients")
+
+
+def test_resets_count_once_after_an_upgrade_and_an_election(
+    isolated_cluster: Cluster, browser: Browser, tmp_path: Path
+) -> None:
+    cluster, gateway = isolated_cluster, isolated_cluster.gateways[0]
+    port = create_stream_id_service(cluster, tmp_path)
+
+    def reset_client(expected_count: str) -> None:
+        with socket.create_connection((gateway.public_ip, port), 30) as client:
+            request_stream_id(client)
+            cluster.run_command("service", "restart", "ids")
+            expect(page.locator("#resets td")).to_have_text(["takeover", *[expected_count] * 2])
+
+    with create_upgrader(gateway) as upgrader, open_dashboard(cluster, browser) as page:
+        for count in ["1", "2"]:
+            reset_client(count)
+            pid = upgrader.upgrade_gateway()
+            wait_until(partial(has_exited, pid), "the exit of the replaced process")
+        cluster.get_leader().kill()
+        reset_client("3")
 
 
 @pytest.mark.parametrize("is_restart_immediate", [False, True])

@@ -23,6 +23,8 @@ pub struct ProcessSummary {
     /// Since the previous summary.
     pub traffic: Vec<ServiceTraffic>,
     pub events: Vec<EventDetail>,
+    /// The earlier events, which a new leader needs again. Only the first summary has any.
+    pub event_logs: Vec<splice_api::GatewayEventReport>,
     /// On request, it delivers its clients' input and then exits.
     pub can_finish_input: bool,
     /// The format in which it passes its QUIC connections on, on request.

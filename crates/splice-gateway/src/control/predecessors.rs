@@ -199,7 +199,8 @@ impl Predecessors {
                 }
             }
             Report::Summary(json) => {
-                let summary: ProcessSummary = serde_json::from_str(&json)?;
+                let mut summary: ProcessSummary = serde_json::from_str(&json)?;
+                self.data_path.recorder.events.add_logs(std::mem::take(&mut summary.event_logs));
                 if summary.quic_format == quic::TRANSFER_FORMAT && !process.has_quic_request.get() {
                     self.request_quic_tunnels(process);
                 }

@@ -315,13 +315,14 @@ impl Scheduler {
     }
 
     /// Returns when this leader began to observe the nodes, if a gateway's process ended before it
-    /// could report its events to this leader.
+    /// could report its events to this leader, or its report may still arrive.
     pub fn find_event_gap_ms(&self, map: &RouteMap, now_ms: u64) -> Option<u64> {
         let observation = self.observe(map, now_ms);
         let is_unheard = |(_, gateway): (&str, &crate::state::GatewayRecord)| {
             observation.get_gateway_load(gateway).is_none() && !observation.is_gateway_live(gateway)
         };
-        (self.loads.losses.iter().any(|it| it.loss.at_ms < self.started_at_ms)
+        (now_ms < self.started_at_ms + REPORT_TIMEOUT_MS
+            || self.loads.losses.iter().any(|it| it.loss.at_ms < self.started_at_ms)
             || map.cluster.iter_gateways().any(is_unheard))
         .then_some(self.started_at_ms)
     }

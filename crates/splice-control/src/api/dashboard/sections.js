@@ -328,7 +328,7 @@ export function renderOverview(overview, serviceName) {
   renderTable("resets", measurements.resets, resetColumns, "None");
   const sinceMs = measurements.resets_complete_since_ms;
   getElement("resets-gap").textContent = sinceMs
-    ? `Incomplete before the election at ${formatTime(sinceMs)}: what ended gateways had reported is missing.`
+    ? `Incomplete before the election at ${formatTime(sinceMs)}: a gateway has ended, or has not reported since.`
     : "";
   renderTable("audit", audit.reverse(), {
     Time: (entry) => formatTime(entry.committed_at_ms),

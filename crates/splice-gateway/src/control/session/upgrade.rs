@@ -92,6 +92,7 @@ impl Session {
             heartbeat,
             traffic: self.take_traffic(),
             events,
+            event_logs: self.data_path.recorder.events.take_logs(),
             can_finish_input: true,
             quic_format: crate::quic::TRANSFER_FORMAT.into(),
         }
