@@ -4,6 +4,6 @@ An independent tester, a model, found it. A server that had dropped root could n
 
 **Cause.** The engine and the skeleton created them with their own ids.
 
-**Fix.** The owner travels with the socket options, and is set before `bind`. The skeleton takes the peer's effective ids for `socketpair`, `listen` and `connect`. The peer's pid and supplementary groups, and the creator of a System V object, still change. Such a descriptor costs one `fchown`.
+**Fix.** The owner travels with the socket options, and is set before `bind`. An open memfd or deleted file, whose copy also belonged to root, gets its owner in the same way. The skeleton takes the peer's effective ids for `socketpair`, `listen` and `connect`. The peer's pid and supplementary groups, and the creator of a System V object, still change. Such a descriptor costs one `fchown`.
 
-**Test.** `case_owners_of_sockets_and_pipes` in `crates/splice-image/tests/images`.
+**Test.** `case_owners_of_sockets_and_pipes` and `memfd_keeps_its_owner` in `crates/splice-image/tests/images`.

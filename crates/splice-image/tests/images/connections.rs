@@ -181,3 +181,11 @@ pub fn many_descriptions_of_one_inode_stay_distinct() {
     let expected = "[index + 1 + (index % 100 == 0) for index in range(12_000)]";
     assert_eq!(python.evaluate(&format!("list(map(os.eventfd_read, fds)) == {expected}")), "True");
 }
+
+pub fn memfd_keeps_its_owner() {
+    let mut python = Python::start();
+    python.evaluate("(fd := os.memfd_create('owned'), os.getuid() or os.fchown(fd, 12345, 23456))");
+    let expected = python.evaluate("os.fstat(fd)[4:6]");
+    python.host.move_program();
+    assert_eq!(python.evaluate("os.fstat(fd)[4:6]"), expected);
+}

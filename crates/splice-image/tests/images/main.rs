@@ -64,6 +64,7 @@ fn main() {
         connections::connections_without_a_descriptor_return_to_the_relay,
         connections::corked_output_moves,
         connections::empty_unix_message_moves_after_a_shutdown,
+        connections::memfd_keeps_its_owner,
         connections::many_descriptions_of_one_inode_stay_distinct,
         connections::reset_connection_in_the_accept_queue_is_not_dropped,
         connections::unread_error_of_a_udp_socket_does_not_refuse,

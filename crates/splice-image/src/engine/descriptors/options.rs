@@ -19,7 +19,7 @@ pub const SO_BUF_LOCK: c_int = 72;
 pub const RECEIVE_BUFFER_LOCK: c_int = 2;
 const IP_LOCAL_PORT_RANGE: c_int = 51;
 const IPV6_ONLY: OptionName = (SOL_IPV6, IPV6_V6ONLY);
-/// The user and the group of a socket or a pipe. Linux has no such option.
+/// The user and the group of a socket, a pipe or a deleted file. Linux has no such option.
 const OWNER: OptionName = (-1, 0);
 /// It is fixed when a Unix socket is created, and holds a user and a group like [`OWNER`].
 const PEER_OWNER: OptionName = (SOL_SOCKET, SO_PEERCRED);
@@ -160,7 +160,7 @@ pub fn read_options(socket: &OwnedFd, features: &UsedFeatures) -> Vec<OptionValu
     values
 }
 
-/// Returns the owner of a socket or a pipe, and that of a Unix socket's peer or `listen` call.
+/// Returns the owner of `file`, and that of a Unix socket's peer or `listen` call.
 pub fn read_owners(
     file: &OwnedFd,
     metadata: &Metadata,

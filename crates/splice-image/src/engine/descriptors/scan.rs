@@ -13,7 +13,7 @@ use syscalls::Sysno;
 
 use super::epoll::{EpollReader, RawEntry};
 use super::locks::{FileLock, read_locks};
-use super::options::{CONNECTIONLESS_OPTIONS, read_options, read_owners};
+use super::options::{CONNECTIONLESS_OPTIONS, ENGINE_OWNER, read_options, read_owners};
 use super::support::{Kind, StandardStreams, classify_descriptor};
 use super::table::Table;
 use super::tcp::{TcpInfo, scan_tcp_socket};
@@ -201,6 +201,15 @@ impl Scanner<'_> {
                 sent.socket_options.clone()
             }
             (_, Object::Pipe(_)) => read_owners(&file, &metadata, false).collect(),
+            // The target creates a copy of a file without a name, and only root can give that away.
+            (_, Object::File { .. })
+                if metadata.is_file()
+                    && metadata.nlink() == 0
+                    && ENGINE_OWNER[0] == 0
+                    && !status_flags.contains(OFlags::PATH) =>
+            {
+                read_owners(&file, &metadata, false).collect()
+            }
             _ if is_socket => {
                 let owners = read_owners(&file, &metadata, matches!(object, Object::Unix(_)));
                 owners.chain(read_options(&file, self.features)).collect()
