@@ -114,6 +114,13 @@ def test_address_of_two_gateways_does_not_move_to_a_third(tmp_path: Path) -> Non
         problems = lab.run_json("status")["problems"]
         return [it["subject"] for it in problems if it["kind"] == "duplicate_address"]
 
+    def try_evacuation(source_name: str, target_name: str) -> bool:
+        """A gateway refuses while it runs the hook to reconcile its addresses."""
+        arguments = ["gateway", "evacuate", source_name, f"--to={target_name}"]
+        result = lab.run_command(*arguments, check=False)
+        assert result.returncode == 0 or "running evacuation.address_hook" in result.stderr
+        return result.returncode == 0
+
     hook = Hook(tmp_path)
     options = ["--gateways=3", "--hosts=1", hook.get_option()]
     with run_evacuation_lab(tmp_path / "lab", *options) as machines:
@@ -122,6 +129,8 @@ def test_address_of_two_gateways_does_not_move_to_a_third(tmp_path: Path) -> Non
         with hook.block_calls():
             evacuate_until_hook(machines, hook)
             target.kill()
+        # Without its helper, the source does not give the address up by itself.
+        machines.kill_helper(source)
         machines.start_gateway(target)
         wait_for_log(source, "the evacuation has failed")
         wait_until(lambda: public_ip in (machines.get_advertised_ips(target) or []), "the address")
@@ -129,9 +138,10 @@ def test_address_of_two_gateways_does_not_move_to_a_third(tmp_path: Path) -> Non
         client, checker = connect_client(ledger, public_ip)
         with client:
             assert f"gateway-2 has {public_ip} too" in expect_refusal(machines)
-            lab.run_command("gateway", "evacuate", "gateway-1", "--to=gateway-2")
+            machines.start_helper(source)
+            wait_until(lambda: try_evacuation("gateway-1", "gateway-2"), "the repair")
             wait_until(lambda: list_duplicate_addresses() == [], "the problem to end")
-            lab.run_command("gateway", "evacuate", "gateway-2", "--to=gateway-3")
+            wait_until(lambda: try_evacuation("gateway-2", "gateway-3"), "the next evacuation")
             exchange_line(client, checker)
 
 

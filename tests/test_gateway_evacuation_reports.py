@@ -13,10 +13,12 @@ from test_gateway_evacuation_faults import Phase, intercept_helper
 # The index of this variant in the helper's `Call`.
 OPEN = 2
 PUBLIC_IPV6 = "2001:db8:18::100"
-# The manual's hook for an address on the interface's subnet. The flush replaces an advertisement.
+# The manual's hook for an address on the interface's subnet. It waits for the kernel's verdict
+# on the address, and the flush replaces an advertisement.
 IPV6_HOOK_SCRIPT = """
 if [ "$1" = add ]; then
     ip address replace "$2/128" dev public
+    while ip address show dev public to "$2" tentative -dadfailed | grep -q .; do sleep 0.05; done
 else
     ip address flush dev public to "$2"
 fi

@@ -140,6 +140,10 @@ pub const GATEWAY_MAP_VERSION: &str = "/v1/gateway/map-version";
 pub const GATEWAY_LOAD: &str = "/v1/gateway/load";
 /// Gateway role. POST `AccountedFlowReport`: `Committed`.
 pub const GATEWAY_FLOWS: &str = "/v1/gateway/flows";
+/// POST `MovableIpReport`: `MovableIpOrders`.
+pub const GATEWAY_MOVABLE_IPS: &str = "/v1/gateway/movable-ips";
+/// POST `MovableIpClaim`: `Committed`.
+pub const GATEWAY_IP_CLAIMS: &str = "/v1/gateway/ip-claims";
 /// Gateway role. POST `GatewayEventReport`: the next sequence number.
 pub const GATEWAY_EVENTS: &str = "/v1/gateway/events";
 /// Gateway role. POST `GatewayStop`: `Committed`.

@@ -42,6 +42,8 @@ pub enum ProblemKind {
     GatewayRefusingClients,
     /// Two gateways have the same movable address, after a failed evacuation.
     DuplicateAddress,
+    /// No live gateway has a movable address.
+    AddressUnserved,
     /// A gateway does not announce its shared networks.
     RouteNotAnnounced,
     HostQuarantined,

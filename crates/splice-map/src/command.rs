@@ -159,6 +159,7 @@ pub enum Command {
     Ban(crate::BanCommand),
     NodeToken(crate::NodeTokenCommand),
     Flow(crate::FlowCommand),
+    MovableIps(crate::MovableIpCommand),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

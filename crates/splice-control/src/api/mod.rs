@@ -32,6 +32,7 @@ mod evacuations;
 mod flows;
 mod issuance;
 mod keys;
+mod movable_ips;
 mod moves;
 mod node_tokens;
 mod nodes;
@@ -181,6 +182,8 @@ fn register_endpoints() -> Registry {
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
             Post GATEWAY_LOAD affinity::record_gateway_load, "Report each service's traffic";
             Post GATEWAY_FLOWS flows::record_flows, "Record the changes of UDP flows";
+            Post GATEWAY_MOVABLE_IPS movable_ips::reconcile_ips, "Reconcile the machine's movable addresses";
+            Post GATEWAY_IP_CLAIMS movable_ips::claim_ips, "Become the owner of movable addresses";
             Post GATEWAY_EVENTS diagnostics::record_gateway_events, "Report stalls and resets";
             Post GATEWAY_STOP nodes::confirm_gateway_stop, "Confirm the exit of an incarnation";
             Post GATEWAY_INVENTORY nodes::record_gateway_inventory, "List routes after a restore";

@@ -18,7 +18,8 @@ pub(super) fn get_peer_address(data_path: &DataPath) -> Option<SocketAddr> {
     Some(SocketAddr::new(data_path.quic.sockets.get_forwarding_address()?.ip(), port))
 }
 
-/// Returns `None` unless evacuations are configured.
+/// Returns `None` unless evacuations are configured, and if the machine's addresses cannot be read:
+/// an empty list would let another gateway take them.
 pub(super) fn describe_addressing(data_path: &DataPath) -> Option<GatewayAddressing> {
     let (options, shared) = (data_path.config.evacuation.as_ref()?, &data_path.activity.shared);
     Some(GatewayAddressing {
@@ -26,7 +27,7 @@ pub(super) fn describe_addressing(data_path: &DataPath) -> Option<GatewayAddress
         is_steering: shared.is_attached(),
         route_state: shared.get_route_state(),
         route_error: shared.get_error(),
-        movable_ips: options.list_own_ips().unwrap_or_default(),
+        movable_ips: options.list_own_ips().ok()?,
         is_evacuating: data_path.activity.is_forwarding(),
     })
 }
@@ -56,7 +57,7 @@ pub(super) async fn serve_peer_port(
     };
     let has_predecessors = &data_path.activity.has_predecessors;
     has_predecessors.store(!session.predecessors.is_empty(), Relaxed);
-    let _thread = spawn_thread(listener, options, data_path.clone())?;
+    let _thread = spawn_thread(listener, options, data_path.clone(), session.client.clone())?;
     while !session.predecessors.is_empty() {
         sleep(SAMPLE_INTERVAL).await;
     }

@@ -39,6 +39,11 @@ impl Activity {
         Ok(ActivityGuard(self.description.clone()))
     }
 
+    /// Fails with the description of a transfer that is in progress.
+    pub(super) fn check_idle(&self) -> Result<()> {
+        self.description.lock().as_ref().map_or(Ok(()), |current| bail!("it is {current}"))
+    }
+
     pub(crate) fn is_forwarding(&self) -> bool {
         self.is_forwarding.load(Relaxed)
     }

@@ -10,6 +10,7 @@ mod history;
 mod messages;
 mod options;
 mod outbound;
+mod ownership;
 mod shared;
 mod source;
 mod tap;
@@ -24,10 +25,12 @@ use helper::HelperClient;
 pub(crate) use helper::run_helper;
 use history::RoleHistory;
 pub use options::EvacuationOptions;
+use ownership::OwnershipClient;
 pub(crate) use shared::{FlowKey, SharedDatagrams};
 use shared::{HeldFlows, SharedRouter};
 use source::Evacuations;
 pub(crate) use source::read_interrupted_boot_id;
+use splice_client::ControlClient;
 use splice_gateway_core::evacuation::locator::Holder;
 use splice_peer::{PeerConnection, Protocol};
 use tokio::{
@@ -53,6 +56,7 @@ struct Resources {
     /// `None` without `evacuation.shared_networks`.
     shared: Option<Rc<SharedRouter>>,
     history: RefCell<RoleHistory>,
+    ownership: Rc<OwnershipClient>,
 }
 
 /// Serves the peer port on its own thread, until the returned sender is dropped.
@@ -60,7 +64,9 @@ pub(crate) fn spawn_thread(
     listener: TcpListener,
     options: EvacuationOptions,
     data_path: Arc<DataPath>,
+    client: ControlClient,
 ) -> Result<oneshot::Sender<()>> {
+    let ownership = OwnershipClient::new(client);
     let shared = SharedRouter::create(&data_path, &options)?;
     let runtime = splice_node::build_runtime(&mut tokio::runtime::Builder::new_current_thread())?;
     listener.set_nonblocking(true)?;
@@ -71,7 +77,9 @@ pub(crate) fn spawn_thread(
     thread::Builder::new().name("evacuation".into()).spawn(move || {
         let helper = HelperClient { data_directory: data_path.config.data_directory.clone() };
         let (shared, history) = (shared.map(Rc::new), RefCell::default());
-        let resources = Rc::new(Resources { data_path, options, helper, shared, history });
+        let ownership = Rc::new(ownership);
+        let resources =
+            Rc::new(Resources { data_path, options, helper, shared, history, ownership });
         let tasks = LocalSet::new();
         tasks.spawn_local(accept_peers(listener, resources));
         let _ = tasks.block_on(&runtime, stop);
@@ -83,6 +91,12 @@ async fn accept_peers(listener: tokio::net::TcpListener, resources: Rc<Resources
     resources.shared.iter().for_each(|shared| shared.spawn_tasks(&resources.helper));
     let evacuations = Evacuations::restore(resources.clone()).await;
     let target = target::spawn_task(resources.clone());
+    if !(resources.options.public_networks.is_empty()
+        && resources.options.outbound_networks.is_empty())
+    {
+        let resources = resources.clone();
+        spawn_local(async move { ownership::reconcile_ips(&resources).await });
+    }
     let slots = Arc::new(Semaphore::new(MAX_PEER_CONNECTION_COUNT));
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let Ok((socket, address)) = listener.accept().await else {

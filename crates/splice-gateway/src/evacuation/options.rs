@@ -114,7 +114,7 @@ impl EvacuationOptions {
         self.public_networks.iter().any(|network| network.contains(ip))
     }
 
-    fn is_outbound(&self, ip: &IpAddr) -> bool {
+    pub(super) fn is_outbound(&self, ip: &IpAddr) -> bool {
         self.outbound_networks.iter().any(|network| network.contains(ip))
     }
 

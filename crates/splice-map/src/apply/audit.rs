@@ -62,7 +62,10 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
         Command::Ban(command) => return command.describe_action(),
         Command::NodeToken(command) => command.describe_action(),
         Command::Template(command) => command.describe_action(),
-        Command::RecordKey(_) | Command::RecordReply { .. } | Command::Flow(_) => return None,
+        Command::RecordKey(_)
+        | Command::RecordReply { .. }
+        | Command::Flow(_)
+        | Command::MovableIps(_) => return None,
         Command::UpdateOutbound(update) => crate::outbound::describe_update(update),
         Command::AdmitKey { subject, key_id } => format!("admit key {key_id} of {subject}"),
         Command::RevokeKeys { target, .. } => format!("revoke {target}"),

@@ -195,6 +195,7 @@ impl RouteMap {
             Command::Ban(command) => self.apply_ban_command(command)?,
             Command::NodeToken(command) => self.apply_node_token_command(command)?,
             Command::Flow(command) => self.apply_flow_command(command)?,
+            Command::MovableIps(command) => self.change_movable_ips(command)?,
             Command::RecordKey(key) => self.record_key(key)?,
             Command::AdmitKey { subject, key_id } => self.admit_key(subject, key_id)?,
             Command::RevokeKeys { target, kept_key_id, min_issue_time_s } => {

@@ -222,6 +222,9 @@ impl RouteMap {
             group.gateways.retain(|gateway| !is_removed(gateway));
         }
         self.cluster.flows.record_removal(name, self.cluster.time_ms);
+        if self.cluster.get_gateway(name).is_err() {
+            self.cluster.movable_ips.remove_owner(name);
+        }
         Ok(())
     }
 

@@ -125,6 +125,8 @@ pub(crate) struct Cluster {
     pub flows: crate::flows::Flows,
     #[serde(with = "As::<crate::Since6>")]
     pub program_failures: program_failures::ProgramFailures,
+    #[serde(with = "As::<crate::Since6>")]
+    pub movable_ips: crate::movable_ips::MovableIps,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -21,6 +21,7 @@ mod join;
 mod large_fleet;
 mod loss;
 mod lost_cluster;
+mod movable_ips;
 mod move_blockers;
 mod node_tokens;
 mod ownership;

@@ -52,8 +52,16 @@ struct Run<'a> {
     resources: &'a Resources,
     plan: &'a Plan,
     link: Link,
+    address_phase: Cell<AddressPhase>,
+}
+
+#[derive(Clone, Copy)]
+enum AddressPhase {
+    Held,
+    /// The target may have run its hook. Only the reconciliation with control can tell.
+    Offered,
     /// The target has confirmed its hook, so its loss no longer brings the addresses back.
-    has_target_addresses: Cell<bool>,
+    Moved,
 }
 
 pub(super) async fn run_evacuation(
@@ -80,7 +88,9 @@ pub(super) async fn run_evacuation(
         Router::new(plan.public_ips.clone(), classifier, is_resumed),
         quic_packets,
     );
-    let run = Run { evacuations, resources, plan, link, has_target_addresses: Cell::new(false) };
+    let may_have_offered = is_resumed && !plan.public_ips.is_empty();
+    let address_phase = if may_have_offered { AddressPhase::Offered } else { AddressPhase::Held };
+    let run = Run { evacuations, resources, plan, link, address_phase: address_phase.into() };
     let (is_batch_undecided, mut source) = (Cell::new(false), Source::default());
     let move_everything = async {
         let result = async {
@@ -109,11 +119,16 @@ pub(super) async fn run_evacuation(
         };
         // Such a batch times out, and resumes here.
         run.wait_while(|| is_batch_undecided.get()).await;
-        if run.has_target_addresses.get() {
-            resources.helper.run_hook(HookAction::Remove, &plan.public_ips).await?;
-            return Err(error.context("the public addresses have already moved"));
+        match run.address_phase.get() {
+            AddressPhase::Held => Err(error),
+            AddressPhase::Offered => Err(error.context(
+                "the target may have added the public addresses: `splice gateway list` shows their gateway",
+            )),
+            AddressPhase::Moved => {
+                resources.helper.run_hook(HookAction::Remove, &plan.public_ips).await?;
+                Err(error.context("the public addresses have already moved"))
+            }
         }
-        Err(error)
     };
     let result = tokio::select! {
         result = move_everything => result,
@@ -121,6 +136,9 @@ pub(super) async fn run_evacuation(
     };
     outbound.has_succeeded = result.is_ok();
     if result.is_err() {
+        if let AddressPhase::Offered = run.address_phase.get() {
+            resources.ownership.record_offered_ips(&plan.public_ips);
+        }
         run.link.return_frames(&plan.public_ips).await;
     }
     result
@@ -306,6 +324,7 @@ impl Run<'_> {
         let (Resources { helper, .. }, Plan { target, public_ips, .. }) =
             (self.resources, self.plan);
         self.evacuations.report_wait(format!("evacuation.address_hook on gateway {target}"));
+        self.address_phase.set(AddressPhase::Offered);
         loop {
             match self.call_target(|| Request::AddAddresses).await {
                 TargetMessage::AddressesAdded(Ok(())) => break,
@@ -315,7 +334,7 @@ impl Run<'_> {
                 _ => {}
             }
         }
-        self.has_target_addresses.set(true);
+        self.address_phase.set(AddressPhase::Moved);
         self.evacuations.report_wait("evacuation.address_hook on this gateway");
         while let Err(error) = helper.run_hook(HookAction::Remove, public_ips).await {
             self.wait_after_failure(error).await;

@@ -153,9 +153,18 @@ impl Session {
     fn spawn_hook(&self, outbox: Outbox, resources: &Resources) {
         let (helper, ips, state) =
             (resources.helper.clone(), self.ips.clone(), self.hook_state.clone());
+        let ownership = resources.ownership.clone();
         state.set(HookState::Running);
         spawn_local(async move {
+            ownership.claim_ips(&ips).await;
+            // The source may accept clients again once the session has ended.
+            if Rc::strong_count(&state) == 1 {
+                return;
+            }
             let result = helper.run_hook(HookAction::Add, &ips).await;
+            if result.is_ok() {
+                ownership.record_added_ips(&ips);
+            }
             state.set(if result.is_ok() { HookState::Succeeded } else { HookState::Idle });
             let result = result.map_err(|error| format!("{error:#}"));
             // The source repeats its request if this connection has ended.

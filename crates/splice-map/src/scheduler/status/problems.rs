@@ -47,6 +47,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     }
     list.check_groups(&status.gateways, map);
     list.check_movable_ips(&status.gateways);
+    list.check_address_owners(&status.gateways, map);
     list.check_shared_routes(&status.gateways);
     status.hosts.iter().for_each(|host| list.check_host(host));
     list.check_services(status, map);

@@ -9,6 +9,7 @@ use splice_api::{
 };
 
 use super::ProblemList;
+use crate::{RouteMap, movable_ips::has_ip};
 
 impl ProblemList {
     pub(super) fn check_shared_routes(&mut self, gateways: &[Gateway]) {
@@ -29,6 +30,44 @@ impl ProblemList {
         }
     }
 
+    pub(super) fn check_address_owners(&mut self, gateways: &[Gateway], map: &RouteMap) {
+        for (group, ip, owner) in map.cluster.movable_ips.iter_owners() {
+            // The heartbeat of an evacuation's target may lag behind its source's.
+            let may_have_ip = |gateway: &Gateway| {
+                let is_passing =
+                    |it: &GatewayAddressing| it.is_evacuating && it.movable_ips.is_empty();
+                has_ip(gateway, ip)
+                    || gateway
+                        .load
+                        .as_ref()
+                        .is_none_or(|it| it.addressing.as_ref().is_some_and(is_passing))
+            };
+            if gateways.iter().any(|it| it.is_live && it.group == group && may_have_ip(it)) {
+                continue;
+            }
+            let unheard_names = Vec::from_iter(map.list_unheard_gateways(group, gateways.iter()));
+            let remedy = match gateways.iter().find(|it| it.is_live && it.name == owner) {
+                None => {
+                    "is silent: if its machine is lost, run evacuation.address_hook with add on \
+                         another gateway"
+                        .to_owned()
+                }
+                Some(gateway) if gateway.is_draining => "is draining".to_owned(),
+                Some(_) if unheard_names.is_empty() => {
+                    "has yet to add it: if that lasts, see its log and its network helper"
+                        .to_owned()
+                }
+                Some(_) => format!(
+                    "waits for the silent gateways {}: if none of them has the address, run \
+                     evacuation.address_hook with add",
+                    unheard_names.join(", ")
+                ),
+            };
+            let message = format!("no live gateway has {ip}, and its owner {owner} {remedy}");
+            self.add_problem(Critical, ProblemKind::AddressUnserved, &ip.to_string(), message);
+        }
+    }
+
     pub(super) fn check_movable_ips(&mut self, gateways: &[Gateway]) {
         let mut first_owners = BTreeMap::new();
         for (Gateway { name, .. }, addressing) in iter_addressings(gateways) {
@@ -36,8 +75,8 @@ impl ProblemList {
                 let first = *first_owners.entry(ip).or_insert(name);
                 if first != name {
                     let message = format!(
-                        "gateways {first} and {name} both have {ip}: evacuate the one that gets \
-                         no packets for it, with --to the other"
+                        "gateways {first} and {name} both have {ip}: if that lasts, evacuate the one \
+                         that gets no packets for it, with --to the other"
                     );
                     let kind = ProblemKind::DuplicateAddress;
                     self.add_problem(Critical, kind, &ip.to_string(), message);
