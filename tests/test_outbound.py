@@ -365,6 +365,8 @@ def test_forced_rollout_starts_its_target_with_movable_connections(
     old_peer = destination.accept()
     cluster.run_command("service", "update", "rolled", "--set-env=VERSION=2")
     cluster.run_command("rollout", "start", "--service=rolled", "--force")
+    # The first start only tests the program.
+    destination.accept()
     peer = destination.accept()
     with contextlib.suppress(ConnectionResetError):
         assert old_peer.recv(9) == b""

@@ -137,6 +137,44 @@ def test_forced_move_on_one_host_loads_a_first_final_save(store: Store) -> None:
     assert store.evaluate("found") == {"save": "final"}
 
 
+@pytest.mark.parametrize("declaration", ["working_directory", "shared_path", "none"])
+def test_forced_rollout_loads_a_final_save_outside_the_own_directory(
+    declaration: str, tmp_path: Path
+) -> None:
+    (directory := tmp_path / "data").mkdir()
+    # Like Redis, it loads its value at the start, and writes it back at SIGTERM.
+    startup = f"""
+import pathlib, signal
+directory = pathlib.Path({str(directory)!r})
+value = (directory / "dump").read_text()
+with (directory / "log").open("a") as log:
+    log.write("start ")
+def handle_signal(*_):
+    (directory / "dump").write_text(value)
+    with (directory / "log").open("a") as log:
+        log.write("save ")
+    os._exit(0)
+signal.signal(signal.SIGTERM, handle_signal)
+"""
+    (directory / "dump").write_text("outdated")
+    command = build_evaluating_command(startup=startup)
+    options = [f"--working-directory={directory}"] * (declaration == "working_directory")
+    if declaration == "shared_path":
+        command.insert(command.index("sidecar") + 1, f"--shared-path={directory}")
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS) as cluster:
+        port = create_service(cluster, "store", *options, "--", *command)
+        address, holder = (cluster.gateways[0].public_ip, port), cluster.get_holder("store")
+        with EvaluatingClient(address) as client:
+            client.evaluate("globals().update(value='current')")
+        start_rollout(cluster)
+        assert cluster.wait_for_new_holder("store", holder)["host"] == holder["host"]
+        connect_when_listening(address).close()
+        with EvaluatingClient(address) as client:
+            assert client.evaluate("value, 'REVISION' in os.environ") == ("current", True)
+        trial_log = "start " * (declaration == "none")
+        assert (directory / "log").read_text() == f"start {trial_log}save start "
+
+
 def test_revision_that_cannot_open_the_files_is_rolled_back(store: Store) -> None:
     holder = store.get_holder()
     store.write_file("incompatible", "1")

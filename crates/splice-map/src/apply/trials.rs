@@ -109,7 +109,10 @@ impl RouteMap {
             service.get_instance_mut(instance_id)?.build = build;
             let (move_id, withdrawal) = attempt?;
             service.get_move_mut(move_id)?.reported_digest = Some(program_digest);
-            withdraw_target(service, move_id, withdrawal?, host, cluster)
+            match withdrawal {
+                Some(withdrawal) => withdraw_target(service, move_id, withdrawal, host, cluster),
+                None => service.commit_untested_takeover(cluster),
+            }
         })?
     }
 

@@ -23,6 +23,14 @@ pub(super) enum FilePlacement<'a> {
 
 impl<'a> Observation<'a> {
     pub fn select_file_placement(&self, service: &'a ServiceRecord) -> FilePlacement<'a> {
+        // A server on any host would load external files before their final save.
+        if let Some(copy) = service.files.get_last()
+            && copy.instance_id.is_some_and(|id| service.get_instance(id).is_some())
+            && self.is_agent_live(&copy.host)
+            && service.has_external_files(service.revisions.running.revision_index)
+        {
+            return FilePlacement::Deferred;
+        }
         let Some(current) = service.files.get_current() else { return FilePlacement::Anywhere };
         let host = current.host.as_str();
         let mut copies = service.files.get_candidate().into_iter().chain([current]);
@@ -30,8 +38,9 @@ impl<'a> Observation<'a> {
             return FilePlacement::Deferred;
         }
         if !current.is_required() {
-            let has_files =
-                current.has_files || (current.is_state && service.has_own_working_directory());
+            let has_files = current.has_files
+                || service.files.is_relaunching()
+                || (current.is_state && service.has_own_working_directory());
             return if has_files {
                 FilePlacement::Preferred(host)
             } else {

@@ -13,6 +13,9 @@ use splice_proto::id::{Epoch, InstanceId};
 use super::{InstanceRecord, MoveGoal, MoveRecord, ServiceRecord};
 use crate::state::{Cluster, LossKind};
 
+/// The sidecar's option for a path that every host shares.
+const SHARED_PATH_OPTION: &str = "--shared-path";
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Files {
     current: Option<FileCopy>,
@@ -98,6 +101,16 @@ impl Files {
     /// Returns the copy with which the next generation should start.
     pub fn get_current(&self) -> Option<&FileCopy> {
         self.current.as_ref().filter(|copy| !copy.is_discarded)
+    }
+
+    /// Returns the last holder's copy, even if it is discarded.
+    pub fn get_last(&self) -> Option<&FileCopy> {
+        self.current.as_ref()
+    }
+
+    /// Returns whether a forced takeover has become a restart, which has neither succeeded nor failed.
+    pub fn is_relaunching(&self) -> bool {
+        self.relaunch_failure_count.is_some()
     }
 
     /// Returns the copy of a target that may have served since.
@@ -218,6 +231,24 @@ impl ServiceRecord {
         self.get_revision(self.revisions.running.revision_index).working_directory.is_some()
     }
 
+    /// Returns whether a server of the revision `index` would open its predecessor's files, wherever
+    /// it starts: they are outside the directory that its agent gives it.
+    pub fn has_external_files(&self, index: u32) -> bool {
+        self.files.current.as_ref().is_some_and(|copy| copy.is_state) && {
+            let revision = self.get_revision(index);
+            revision.working_directory.is_some()
+                || revision.command.iter().any(|argument| argument.contains(SHARED_PATH_OPTION))
+        }
+    }
+
+    /// Stops the target of a committed forced takeover. Its build starts again as in a restart.
+    pub(super) fn relaunch_takeover(&mut self) {
+        if let Some(target_id) = self.get_successor().map(InstanceRecord::id) {
+            self.deactivate_instance(target_id, Directive::Stop);
+        }
+        self.files.relaunch_failure_count = Some(self.recovery.failure_count);
+    }
+
     /// Returns whether `record` has been asked to take the service off the holder's host.
     pub(super) fn is_leaving_host(&self, record: &MoveRecord) -> bool {
         let host = self.get_holder().map(|holder| &holder.host);
@@ -231,15 +262,15 @@ impl ServiceRecord {
     pub(super) fn can_take_over_without_files(&mut self, cluster: &Cluster) -> bool {
         let Some(copy) = self.files.get_current().filter(|copy| copy.is_state) else { return true };
         let is_host_live = cluster.hosts.get(&copy.host).is_some_and(|host| !host.is_silent);
-        if !copy.has_files && !self.has_own_working_directory() {
+        // A deployment must also load a final save at a path that control knows nothing of.
+        let is_deployment = copy.revision_index != self.revisions.running.revision_index
+            || self.get_open_trial().is_some();
+        if !(copy.has_files || is_deployment || self.has_own_working_directory()) {
             // Its final save may be its first file.
             return !is_host_live
                 || copy.instance_id.and_then(|id| self.get_instance(id)).is_none();
         }
-        if let Some(target_id) = self.get_successor().map(InstanceRecord::id) {
-            self.deactivate_instance(target_id, Directive::Stop);
-        }
-        self.files.relaunch_failure_count = Some(self.recovery.failure_count);
+        self.relaunch_takeover();
         false
     }
 

@@ -142,6 +142,22 @@ impl ServiceRecord {
         Some(())
     }
 
+    /// Commits a forced takeover before its target has a process, if that would open the holder's
+    /// files. Even a start may write to them, and it would miss the holder's final save.
+    pub fn commit_untested_takeover(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let target = self.get_successor().filter(|it| {
+            it.takeover.is_some() && self.has_external_files(it.build.revision_index)
+        })?;
+        let placement = target.first_placement;
+        let host = self.is_leaving_host(self.get_active_move()?).then(|| target.host.clone());
+        self.commit_forced_takeover(placement, cluster)?;
+        if self.route.holder.is_none() {
+            self.spec.host = host;
+            self.relaunch_takeover();
+        }
+        Some(())
+    }
+
     /// Makes the target of a committed forced takeover the holder. The fence must be confirmed.
     pub(super) fn activate_forced_takeover(&mut self, cluster: &Cluster) {
         if let Some(target) = self.get_successor().filter(|_| self.route.holder.is_none())

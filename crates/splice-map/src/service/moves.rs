@@ -237,6 +237,10 @@ impl ServiceRecord {
             build.program_digest = self.revisions.running.program_digest;
         }
         let takeover = self.plan_forced_takeover(record, cluster);
+        // The agent then reports the program before it starts it: see `commit_untested_takeover`.
+        if takeover.is_some() && self.has_external_files(build.revision_index) {
+            build.program_digest = super::revisions::UNKNOWN_PROGRAM;
+        }
         let can_keep_replica =
             self.can_start_target_beside_replica(record, cluster) || self.is_replica_last_resort();
         let source = self.route.holder?;

@@ -71,6 +71,7 @@ pub(crate) struct Forwarder {
     unchecked_keys: Vec<usize>,
     /// Set once the server has exited.
     flush_deadline: Option<Instant>,
+    is_activated: bool,
     max_relay_count: usize,
     wakeup: Wakeup,
     address: SocketAddr,
@@ -108,6 +109,7 @@ impl Forwarder {
             is_starting: false,
             unchecked_keys: Vec::new(),
             flush_deadline: None,
+            is_activated: false,
             max_relay_count: descriptor_limit - reserved_count.min(descriptor_limit / 2),
             wakeup: Wakeup::new()?,
             address,
@@ -223,6 +225,7 @@ impl Service for Forwarder {
     }
 
     fn handle_activate(&mut self, context: &mut Context, _: Activation) {
+        self.is_activated = true;
         self.activate_server(context).unwrap_or_else(|error| context.fail(format!("{error:#}")));
         self.resume_flows(context);
         if let Some(Server { child, .. }) = &self.server {
@@ -237,6 +240,8 @@ impl Service for Forwarder {
     fn handle_stop(&mut self, reason: StopReason) {
         let is_running = self.end_handover();
         self.relays.clear();
+        // Dropping it sends SIGKILL. It has nothing to save, and could overwrite the holder's save.
+        self.server.take_if(|_| is_running && !self.is_activated);
         if let Some(Server { child, .. }) = self.server.as_mut().filter(|_| is_running) {
             let deadline = Instant::now() + child.get_save_timeout();
             child.terminate_group();
