@@ -226,8 +226,12 @@ class Cluster:
 
     def count_running_processes(self, pids: Iterable[int]) -> int:
         """Count the `pids` that run in this cluster. Other processes may have reused the rest."""
-        directories = (Path(os.path.realpath(f"/proc/{pid}/cwd")) for pid in pids)
-        return sum(path.is_relative_to(self.directory.resolve()) for path in directories)
+        process_count = 0
+        for pid in pids:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                path = Path(f"/proc/{pid}/cwd").readlink()
+                process_count += path.is_relative_to(self.directory.resolve())
+        return process_count
 
     def get_holder(self, service_name: str) -> Any:
         """Return the instance that holds the service, or None."""

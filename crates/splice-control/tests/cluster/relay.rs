@@ -118,7 +118,8 @@ async fn instance_calls_directly_if_the_relay_is_absent_hung_or_refused() {
     assert!(has_holder(&cluster).await);
 }
 
-#[tokio::test]
+// On one thread, the handshakes of the watches can delay the heartbeats until the host is silent.
+#[tokio::test(flavor = "multi_thread")]
 async fn instances_at_the_descriptor_limit_leave_room_for_agents_relays_and_storage() {
     const DESCRIPTOR_LIMIT: u64 = 200;
     let cluster = Cluster::start(1).await;
