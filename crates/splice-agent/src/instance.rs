@@ -65,10 +65,7 @@ struct Supervisor {
 impl Supervisor {
     async fn run(mut self, origin: Origin) {
         let (cause, reason) = match origin {
-            Origin::Exited => (
-                ExitCause::Killed,
-                format!("{UNKNOWN_EXIT_REASON} while the agent was not running"),
-            ),
+            Origin::Exited => (ExitCause::Killed, splice_api::UNOBSERVED_EXIT_REASON.into()),
             Origin::Adopted(process) => {
                 tracing::info!(pid = process.record().pid, "adopted the instance");
                 let relay = OutputRelay::adopt(self.instance_id, self.log.clone());

@@ -22,6 +22,8 @@ pub fn strip_process_output(reason: &str) -> &str {
 pub const RESTORE_FAILURE_REASON: &str = "the target cannot restore the checkpoint";
 /// The start of the reason of an exit whose status the agent could not collect.
 pub const UNKNOWN_EXIT_REASON: &str = "the process exited";
+/// The reason of an exit that an agent has found at its start, as it does after a reboot.
+pub const UNOBSERVED_EXIT_REASON: &str = "the process exited while the agent was not running";
 /// JSON escapes a byte as up to six.
 const MAX_REASON_BYTES: usize = 4096;
 const KILL_MARKER: &str = "(SIGKILL)";

@@ -292,7 +292,13 @@ impl ServiceRecord {
                 {
                     let cause = (cause.filter(|_| cluster.is_version_5()))
                         .unwrap_or_else(|| ExitCause::infer_from_reason(&reason));
-                    self.attribute_exit(&reason, cluster);
+                    // A host's reboot or shutdown says nothing about the builds that ran on it.
+                    let is_host_fault = cause == ExitCause::Terminated
+                        || splice_api::strip_process_output(&reason)
+                            .contains(splice_api::UNOBSERVED_EXIT_REASON);
+                    if !(is_host_fault && cluster.is_version_6()) {
+                        self.attribute_exit(&reason, cluster);
+                    }
                     self.fail_over_after_exit(cause, &reason, cluster);
                 } else {
                     self.promote_replica(&reason, cluster);

@@ -54,6 +54,27 @@ fn automatic_rollback_is_not_forced() {
 }
 
 #[test]
+fn reboots_and_shutdowns_of_hosts_reverse_no_rollout() {
+    for (cause, reason, is_halt_expected) in [
+        (ExitCause::Killed, UNOBSERVED_EXIT_REASON, false),
+        (ExitCause::Terminated, "terminated", false),
+        (ExitCause::Killed, UNKNOWN_EXIT_REASON, true),
+    ] {
+        let mut fleet = create_deployed_servers(4);
+        for name in ["s0", "s1", "s2"] {
+            let instance_id = fleet.get_holder(name).instance_id;
+            let mut instances = fleet.list_instances().into_iter();
+            let (host, _) = instances.find(|(_, it)| it.instance_id == instance_id).unwrap();
+            let (reason, cause) = (reason.to_owned(), Some(cause));
+            fleet.report_as_agent(&host, AgentReport::Exited { instance_id, reason, cause });
+            fleet.run_for(5_000);
+        }
+        assert_eq!(is_rollout_halted(&fleet), is_halt_expected, "{reason}");
+        assert_eq!(fleet.count_holders("new") == 4, !is_halt_expected, "{reason}");
+    }
+}
+
+#[test]
 fn crash_loop_of_one_service_reverses_no_rollout() {
     let mut fleet = create_deployed_servers(3);
     (0..4).for_each(|_| crash_service(&mut fleet, "s0"));
