@@ -17,7 +17,7 @@ pub mod tcp;
 pub use addresses::{
     PendingAddresses, count_ownerless_sockets, list_assigned_ips, list_tentative_ips,
 };
-pub use connection_table::ConnectionTable;
+pub use connection_table::{ConnectionTable, list_half_open_addresses};
 pub use conntrack::delete_conntrack_entries;
 pub use fragments::Reassembler;
 pub use packet::{Flow, PacketKind, classify_frame, encode_datagram, find_quoted_flow};

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use libc::{IPPROTO_TCP, SOL_SOCKET, TCP_QUEUE_SEQ, TCP_REPAIR};
 use socket2::{Domain, Socket, Type};
 use splice_io::socket::configure_client;
@@ -18,6 +18,7 @@ use super::{
     decode_state, select_queue, set_tcp_option,
 };
 use crate::{
+    connection_table::delete_stale_socket,
     packet::Segment,
     syscalls::{self, QueueLen, get_queue_len, get_tcp_info},
 };
@@ -89,7 +90,10 @@ pub fn wait_for_import(socket: &Socket, record: &SocketRecord) -> Result<()> {
 pub fn finish_import(mut socket: &Socket, record: &SocketRecord) -> io::Result<()> {
     let Some(state) = record.get_connection() else { return Ok(()) };
     let mut finish = || {
+        // The buffers are cut differently here, so `net.ipv4.tcp_notsent_lowat` could refuse a part.
+        set_tcp_option(socket, libc::TCP_NOTSENT_LOWAT, i32::MAX as u32)?;
         socket.write_all(&state.unsent_output)?;
+        set_tcp_option(socket, libc::TCP_NOTSENT_LOWAT, 0)?;
         if state.own_fin == Some(FinProgress::Unsent) {
             socket.shutdown(Shutdown::Write)?;
         }
@@ -134,7 +138,15 @@ fn connect_socket(
     // IPv6 does not bind an address that has only a local route. The option covers both versions.
     socket.set_freebind_v4(true)?;
     socket.bind(&flow.public_address.into())?;
-    socket.connect(&flow.client_address.into())?;
+    let connect = || socket.connect(&flow.client_address.into());
+    match connect() {
+        // A late copy of the client's SYN has reached this machine's listener.
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            delete_stale_socket(flow).with_context(|| format!("another socket has {flow:?}"))?;
+            connect()
+        }
+        result => result,
+    }?;
     Ok(socket)
 }
 
@@ -166,7 +178,8 @@ fn restore_sent_output(
     if window.rcv_wup == fin_end {
         (window.rcv_wup, window.rcv_wnd) = (state.input_end, window.rcv_wnd + 1);
     }
-    if window.snd_wl1 == fin_end {
+    // The same holds for a segment that a full socket has dropped after it has updated the window.
+    if window.snd_wl1.wrapping_sub(state.input_end).cast_signed() > 0 {
         window.snd_wl1 = state.input_end;
     }
     // Bytes that are written to the selected send queue count as sent, but only within the window.

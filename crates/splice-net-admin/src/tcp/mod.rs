@@ -139,6 +139,11 @@ pub fn discard_socket(socket: &Socket) -> io::Result<()> {
     syscalls::disconnect_socket(socket)
 }
 
+/// Returns the number of connections that wait for `accept` on `listener`.
+pub fn count_queued_connections(listener: &impl std::os::fd::AsFd) -> io::Result<usize> {
+    Ok(syscalls::get_tcp_info(listener)?.tcpi_unacked as usize)
+}
+
 fn set_tcp_option(socket: &Socket, name: c_int, value: u32) -> io::Result<()> {
     syscalls::set_option(socket, IPPROTO_TCP, name, [value])
 }

@@ -85,10 +85,20 @@ impl Network {
 
     /// Returns a blocking socket.
     fn replace_socket(&self, socket: Socket) -> Socket {
+        self.replace_socket_with(socket, |_| {})
+    }
+
+    /// Calls `prepare_import` while the flow is fenced and has no socket.
+    fn replace_socket_with(
+        &self,
+        socket: Socket,
+        prepare_import: impl FnOnce(&mut SocketRecord),
+    ) -> Socket {
         let flow = Flow::from_socket(&socket);
         self.set_fenced(flow, true);
-        let record = export_socket(&socket).unwrap();
+        let mut record = export_socket(&socket).unwrap();
         discard_socket(&socket).unwrap();
+        prepare_import(&mut record);
         let socket = import_socket(&record, TIMEOUT, &self.steering.tap).unwrap();
         wait_for_import(&socket, &record).unwrap();
         self.set_fenced(flow, false);
@@ -143,6 +153,60 @@ fn each_combination_of_queues_and_fins_continues_exactly() {
         let _ = (client.shutdown(Shutdown::Write), server.shutdown(Shutdown::Write));
         assert!(read_to_end(&server) == input, "case {case} changed the input");
         assert!(read_to_end(&client) == output, "case {case} changed the output");
+    }
+}
+
+#[test]
+fn unsent_output_may_exceed_the_limit_of_the_importing_machine() {
+    let Some(network) = Network::create() else { return };
+    let (client, server) = network.connect_client(SERVER_IPS[0]);
+    let output = fill_socket(&server, 1 << 20);
+    // The test's thread has a network namespace of its own.
+    std::fs::write("/proc/sys/net/ipv4/tcp_notsent_lowat", "1").unwrap();
+    let server = network.replace_socket_with(server, |record| assert!(record.has_unsent_output()));
+    server.shutdown(Shutdown::Write).unwrap();
+    assert!(read_to_end(&client) == output);
+}
+
+#[test]
+fn window_update_of_a_dropped_segment_does_not_prevent_the_import() {
+    let Some(network) = Network::create() else { return };
+    let (client, server) = network.connect_client(SERVER_IPS[0]);
+    let input = fill_socket(&client, 1 << 20);
+    let server = network.replace_socket_with(server, |record| {
+        let SocketRecord::Tcp(state) = record else { panic!("the connection has ended") };
+        state.window.snd_wl1 = state.input_end.wrapping_add(state.window.rcv_wnd + 524);
+    });
+    client.shutdown(Shutdown::Write).unwrap();
+    assert!(read_to_end(&server) == input);
+}
+
+#[test]
+fn half_open_connection_of_a_late_syn_does_not_prevent_the_import() {
+    for server_ip in SERVER_IPS {
+        let Some(network) = Network::create() else { return };
+        let (mut client, server) = network.connect_client(server_ip);
+        let Flow { client_address, public_address } = Flow::from_socket(&server).unwrap();
+        let _listener = TcpListener::bind(public_address).unwrap();
+        let server = network.replace_socket_with(server, |_| {
+            let builder = create_packet_builder(client_address.ip(), public_address.ip()).unwrap();
+            let (syn, mut frame) = (
+                builder.tcp(client_address.port(), public_address.port(), 0, 1000).syn(),
+                Vec::new(),
+            );
+            syn.write(&mut frame, &[]).unwrap();
+            (&network.steering.tap).write_all(&frame).unwrap();
+            let deadline = std::time::Instant::now() + TIMEOUT;
+            while crate::list_half_open_addresses(public_address.is_ipv4()).unwrap()
+                != [public_address]
+            {
+                assert!(std::time::Instant::now() < deadline, "the SYN has not arrived");
+                wait_for_segments();
+            }
+        });
+        client.write_all(b"a").unwrap();
+        client.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(read_to_end(&server), b"a");
     }
 }
 
