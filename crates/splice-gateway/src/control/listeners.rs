@@ -1,9 +1,12 @@
 //! Keeps one socket bound for each public address that a listen URL needs.
 
+mod closing;
+
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     net::SocketAddr,
     sync::Arc,
+    time::Instant,
 };
 
 use socket2::Socket;
@@ -35,8 +38,13 @@ pub(super) struct Listeners {
     sockets: BTreeMap<SocketKey, BoundAddress>,
     /// The sockets that changed, or that could not be bound.
     unsettled_keys: BTreeSet<SocketKey>,
-    /// The sockets that no URL needs, but that still receive for UDP flows.
+    /// The sockets that no URL needs but that still receive for UDP flows, and the TCP sockets of a
+    /// port that has a closing listener.
     lingering_keys: BTreeSet<SocketKey>,
+    /// The TCP listeners that wait for their last handshakes, each with its deadline.
+    closing_deadlines: BTreeMap<SocketKey, Instant>,
+    /// Those handshakes, at the last reconciliation.
+    closing_handshake_count: usize,
     /// Spreads listeners round-robin over the workers.
     bind_count: usize,
 }
@@ -111,6 +119,8 @@ impl Listeners {
             sockets,
             unsettled_keys,
             lingering_keys,
+            closing_deadlines: BTreeMap::new(),
+            closing_handshake_count: 0,
             bind_count,
         }
     }
@@ -161,6 +171,7 @@ impl Listeners {
     pub(super) fn reconcile_sockets(&mut self) -> usize {
         let mut keys = std::mem::take(&mut self.unsettled_keys);
         keys.append(&mut self.lingering_keys);
+        self.defer_closing_ports(&mut keys);
         while let Some(key) = keys.pop_first() {
             let Some(mut socket) = self.sockets.remove(&key) else { continue };
             // The kernel refuses a wildcard socket beside a specific one. So the specific ones
@@ -266,6 +277,8 @@ impl Listeners {
     /// Forgets every socket, and leaves it listening for the successor.
     pub(super) fn release_sockets(&mut self) {
         self.sockets.clear();
+        self.closing_deadlines.clear();
+        self.closing_handshake_count = 0;
     }
 
     pub(super) fn list_errors(&self) -> Vec<ListenError> {

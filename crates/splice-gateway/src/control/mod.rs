@@ -262,6 +262,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         metrics.handshakes.set(admission.tcp_handshakes.get_count() as i64);
         metrics.quic_handshakes.set(admission.quic_handshakes.get_count() as i64);
         metrics.links.set(admission.links.get_count() as i64);
+        session.poll_closing_listeners();
         session.update_readiness();
         metrics.map_version.set(session.get_applied_version().0 as i64);
         let map_age = session.last_event_time.get().elapsed();

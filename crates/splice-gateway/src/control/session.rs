@@ -129,6 +129,17 @@ impl Session {
             + self.predecessors.table.borrow().count_connections()
     }
 
+    pub(super) fn count_closing_handshakes(&self) -> usize {
+        self.listeners.borrow().count_closing_handshakes()
+    }
+
+    /// Closes the listeners whose last handshakes have ended.
+    pub(super) fn poll_closing_listeners(&self) {
+        if self.count_closing_handshakes() > 0 {
+            self.update_admission();
+        }
+    }
+
     /// Returns the version that all of the gateway's processes have applied.
     pub(super) fn get_applied_version(&self) -> MapVersion {
         self.predecessors.table.borrow().limit_version(self.data_path.applied_versions.get_lowest())
@@ -402,7 +413,8 @@ impl Session {
         let mut heartbeat = GatewayHeartbeat {
             incarnation,
             applied_version: data_path.applied_versions.get_lowest(),
-            connection_count: data_path.balancer.count_connections() as u64
+            connection_count: (data_path.balancer.count_connections()
+                + self.count_closing_handshakes()) as u64
                 + outbound_connection_counts.values().sum::<u64>(),
             outbound_connection_counts,
             link_count: data_path.admission.links.get_count() as u64,

@@ -79,6 +79,7 @@ async fn wait_until_drained(session: &Session, data_path: &DataPath) {
         data_path.balancer.count_connections() == 0
             && data_path.admission.tcp_handshakes.get_count() == 0
             && data_path.admission.deliveries.get_count() == 0
+            && session.count_closing_handshakes() == 0
             && session.predecessors.is_empty()
             && data_path.outbound.count_all_legs() == 0
             && !data_path.activity.is_forwarding()

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mio::net::TcpListener;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 use splice_gateway_core::{Counter, Permit};
 use splice_io::socket::{configure_client, limit_receive_window};
 
@@ -53,7 +53,30 @@ impl Listener {
             tracing::warn!(%address, %error, "an inherited listener keeps its earlier options");
         }
         let socket = TcpListener::from_std(socket.into());
-        Self { socket, address, _permit: descriptors.acquire_permit() }
+        let listener = Self { socket, address, _permit: descriptors.acquire_permit() };
+        listener.resume_handshakes();
+        listener
+    }
+
+    /// Drops each new SYN, so that the handshakes in progress are the last ones. Its client repeats it.
+    pub(crate) fn pause_handshakes(&self) -> io::Result<()> {
+        use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+        const FLAGS_OFFSET: u32 = 13;
+        const SYN: u32 = 0x02;
+        const ACK: u32 = 0x10;
+        // The filter of a TCP socket sees the segment from its TCP header on.
+        SockRef::from(&self.socket).attach_filter(&[
+            SockFilter::new((BPF_LD | BPF_B | BPF_ABS) as u16, 0, 0, FLAGS_OFFSET),
+            SockFilter::new((BPF_ALU | BPF_AND) as u16, 0, 0, SYN | ACK),
+            SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, 1, SYN),
+            SockFilter::new(BPF_RET as u16, 0, 0, 0),
+            SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+        ])
+    }
+
+    pub(crate) fn resume_handshakes(&self) {
+        // It fails only without a filter.
+        let _ = SockRef::from(&self.socket).detach_filter();
     }
 
     /// Frees the address at once, before the worker has dropped the socket.
