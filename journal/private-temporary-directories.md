@@ -24,5 +24,25 @@ These were compared by reasoning, and only the last was built.
   with links in place of its files, `shm_open` would fail, and `unlink` would leave the file.
 - An empty private directory is not mentioned in the image, so such a server can still move to a sidecar of 0.5.0.
 
-**Costs.** Temporary files end with the instance, and use the agent's disk. `getcwd` and `realpath` show `/splice-host` for an entry of the host. Removing or renaming a top-level entry of the host affects only its link.
+**Costs.** Temporary files end with the instance, and use the agent's disk. `getcwd` and `realpath` show `/splice-host` for an entry of the host.
 A program of the host no longer finds the server's socket in `/tmp`. A declared path directly in one of the three directories gives the server the host's again.
+
+## Calls on a link
+
+At first `unlink` and `rename` changed only the link, which we took for a harmless cost. It [rolled back saved data](bugs/temporary-link-hides-changes.md).
+
+| option for a rename over a link | verdict |
+|---|---|
+| Only refuse later moves | A restart still finds the outdated file. |
+| Remove the host's entry, and keep the new file private | The server still moves, but Redis with `--dir /var/tmp` loses at its next restart what release 0.5.0 kept. It is the fallback for a socket, and across mounts for what a copy cannot replace. |
+| **Make the call on the host's entry** | Chosen. The data stays, and the move is refused by name, as in 0.5.0. |
+| Give the link to the server's user | It cures only the `EPERM`, and `fs.protected_symlinks` then stops other users. |
+
+The monitor makes the call at the seccomp stop, and the kernel skips the original. So the kernel has checked no path: the monitor opens both directories
+with the thread's credentials first. Across mounts, a read lease proves that nobody can write to the file that is copied.
+
+The first version returned `EXDEV` for a host's file that left for another mount. `shutil.move` then copied the link and removed the original, which now destroyed the file.
+So the monitor copies it, and fails the removal of an entry whose link the server has copied. It cannot see a link that goes into an archive.
+
+**Not solved.** `lstat` still shows a link, so a recursive removal calls `unlink` on the host's directory, and gets `EISDIR`. Removing only the link would revive the directory at a restart.
+Renaming it aside would let `rm -f /tmp/*` displace every directory of the host. Correcting `lstat` and `getdents` needs a stop at each such call of every server. These were compared by reasoning.

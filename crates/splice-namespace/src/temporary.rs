@@ -4,7 +4,7 @@
 //! not unique on its host. See `journal/private-temporary-directories.md`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     fs::{self, File, Permissions},
     io,
@@ -17,7 +17,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, RenameFlags, readlinkat, renameat_with, symlinkat, unlinkat};
+use rustix::fs::{
+    AtFlags, CWD, RenameFlags, StatxFlags, readlinkat, renameat_with, statx, symlinkat, unlinkat,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::mounts::{attach_tree, clone_tree, mount_tmpfs};
@@ -29,8 +31,8 @@ const TEMPORARY_DIRECTORIES: [&str; 3] = ["/tmp", "/var/tmp", SHARED_MEMORY_DIRE
 const PUBLIC_MODE: u32 = 0o1777;
 /// Bounds the cost of a start. Regular files are the first to get no link.
 const MAX_LINK_COUNT: usize = 4096;
-/// A move's scratch directories, and the JVM's counters, whose files are named after the pid.
-const UNLINKED_PREFIXES: [&[u8]; 2] = [b".splice-move-", b"hsperfdata_"];
+/// The engine's scratch files, and the JVM's counters, whose files are named after the pid.
+const UNLINKED_PREFIXES: [&[u8]; 3] = [b".splice-move-", b".splice-rename-", b"hsperfdata_"];
 /// In a storage directory: what the program sees, and a link during its removal.
 const FILES_NAME: &str = "files";
 const REMOVED_NAME: &str = "removed";
@@ -45,13 +47,17 @@ pub struct PrivateDirectory {
     pub storage_path: PathBuf,
 }
 
+/// The inode and the creation time, because inode numbers are reused at once.
+type Identity = (u64, i64, u32);
+
 /// Keeps one link in a private directory for each entry of the host's.
 pub(crate) struct HostLinks {
     pub directory: PrivateDirectory,
     pub files: File,
     storage: File,
+    is_shared_memory: bool,
     /// A name that the program has removed or taken gets no link until the host creates it anew.
-    known_names: BTreeSet<OsString>,
+    known_names: BTreeMap<OsString, Identity>,
     /// The host directory's time at the last two listings. It advances only in ticks.
     listed_times: [Option<SystemTime>; 2],
 }
@@ -78,7 +84,8 @@ pub(crate) fn create_directories(storage_path: &Path) -> Result<Vec<(HostLinks, 
             directory: PrivateDirectory { path, alias_path, storage_path },
             files,
             storage: File::open(storage)?,
-            known_names: BTreeSet::new(),
+            is_shared_memory: name == SHARED_MEMORY_DIRECTORY,
+            known_names: BTreeMap::new(),
             listed_times: [None; 2],
         };
         directories.push((links, tree));
@@ -118,22 +125,38 @@ impl HostLinks {
         }
         entries
             .retain(|it| !UNLINKED_PREFIXES.iter().any(|text| it.1.as_bytes().starts_with(text)));
+        // `shm_open` does not follow a link, which would only block the name.
+        if self.is_shared_memory {
+            entries.retain(|(is_file, _)| !is_file);
+        }
         // An existing link stays, whatever the limit.
-        entries.sort_by_key(|(is_file, name)| (!self.known_names.contains(name), *is_file));
-        let mut names = BTreeSet::new();
+        entries.sort_by_key(|(is_file, name)| (!self.known_names.contains_key(name), *is_file));
+        let mut names = BTreeMap::new();
         for (is_file, name) in entries {
-            if self.known_names.remove(&name)
-                || names.len() < MAX_LINK_COUNT * if is_file { 1 } else { 2 }
-                    && self.create_link(&name)
-            {
-                names.insert(name);
+            let has_capacity = names.len() < MAX_LINK_COUNT * if is_file { 1 } else { 2 };
+            if !has_capacity && !self.known_names.contains_key(&name) {
+                continue;
+            }
+            let Some(identity) = self.find_identity(&name) else { continue };
+            if self.known_names.remove(&name) == Some(identity) || self.create_link(&name) {
+                names.insert(name, identity);
             }
         }
-        for name in std::mem::replace(&mut self.known_names, names) {
+        for name in std::mem::replace(&mut self.known_names, names).into_keys() {
             let _ = self.remove_link(&name);
         }
         self.listed_times = [self.listed_times[1], time];
         Ok(())
+    }
+
+    /// Returns `None` if the host no longer has the entry `name`.
+    fn find_identity(&self, name: &OsStr) -> Option<Identity> {
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+        let path = self.directory.alias_path.join(name);
+        match statx(CWD, path, flags, StatxFlags::INO | StatxFlags::BTIME) {
+            Ok(it) => Some((it.stx_ino, it.stx_btime.tv_sec, it.stx_btime.tv_nsec)),
+            Err(error) => (error != rustix::io::Errno::NOENT).then(Identity::default),
+        }
     }
 
     /// Returns whether the private directory has an entry of that name.

@@ -67,8 +67,8 @@ pub struct FileCatalog<'a> {
 
 impl<'a> FileCatalog<'a> {
     pub fn new(writer: &'a RecordWriter<'a>, program: &'a ProgramState) -> Result<Self> {
-        let Launch { write_log, root, .. } = program.get_launch()?;
-        let private = program.options.paths.private.iter();
+        let Launch { write_log, .. } = program.get_launch()?;
+        let (root, private) = (write_log.get_root(), program.options.paths.private.iter());
         let directories =
             private.map(|it| DirectorySource::open_private(root, it)).collect::<Result<_>>();
         Ok(Self {

@@ -38,10 +38,14 @@ impl DirectorySource {
         Ok(Self { path: path.into(), mirror, is_private: false, is_started: true, _directory })
     }
 
-    pub fn open_private(root: &Process, directory: &PrivateDirectory) -> Result<Self> {
-        let mut source = Self::open(root, &directory.path)?;
-        source.mirror.ignore_links_into(directory.alias_path.clone());
-        Ok(Self { is_private: true, is_started: false, ..source })
+    /// This precedes the survey, so the program may have another root directory than `root`.
+    pub fn open_private(root: &RootDirectory, directory: &PrivateDirectory) -> Result<Self> {
+        let path = directory.path.clone();
+        let _directory = (root.open_trusted_path(&path, OFlags::PATH | OFlags::DIRECTORY))
+            .with_context(|| format!("open the directory {}", path.display()))?;
+        let mut mirror = MirrorSource::new(get_own_path(&_directory));
+        mirror.ignore_links_into(directory.alias_path.clone());
+        Ok(Self { path, mirror, is_private: true, is_started: false, _directory })
     }
 
     /// Returns [`MirrorSource::get_settle_time`].

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
+use splice_mirror::is_link_into;
 
 use super::RootDirectory;
 use super::paths::{PathClass, is_runtime_cache};
@@ -293,7 +294,7 @@ impl WriteLog {
                 continue;
             }
             let current = self.find_version(&path);
-            if entry.is_changed(current.as_ref()) {
+            if entry.is_changed(current.as_ref()) && (current.is_some() || !self.is_hidden(&path)) {
                 let verb = if current.is_some() { "written" } else { "removed" };
                 let name = path.display();
                 causes.push(format!("has {verb} {name}, which is neither shared nor disposable"));
@@ -301,6 +302,18 @@ impl WriteLog {
             }
         }
         causes.into_iter().map(Cause::Attribute).collect()
+    }
+
+    /// Returns whether the program has a private entry in place of the host's that contains `path`.
+    /// It moves, and then hides the target's entry too.
+    fn is_hidden(&self, path: &Path) -> bool {
+        self.options.paths.private.iter().any(|directory| {
+            let relative_path = path.strip_prefix(&directory.alias_path).ok();
+            relative_path.and_then(|it| it.iter().next()).is_some_and(|name| {
+                let entry = self.root.translate_path(&directory.path.join(name));
+                entry.symlink_metadata().is_ok() && !is_link_into(&entry, &directory.alias_path)
+            })
+        })
     }
 
     fn find_version(&self, path: &Path) -> Option<Version> {

@@ -66,7 +66,7 @@ pub fn repeat_on_host(
 }
 
 /// Opens the program's directory `parent` in the host's mounts.
-fn open_on_host(log: &WriteLog, parent: &Path) -> Option<File> {
+pub fn open_on_host(log: &WriteLog, parent: &Path) -> Option<File> {
     let host_path = log.get_options().get_host_path(parent);
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
     let directory = File::from(rustix::fs::open(host_path, flags, Mode::empty()).ok()?);
@@ -76,7 +76,7 @@ fn open_on_host(log: &WriteLog, parent: &Path) -> Option<File> {
 }
 
 /// Runs `function` with the rights with which the thread `host_tid` accesses files.
-fn run_as_thread<T: Send>(host_tid: u32, function: impl FnOnce() -> T + Send) -> Option<T> {
+pub fn run_as_thread<T: Send>(host_tid: u32, function: impl FnOnce() -> T + Send) -> Option<T> {
     match FileCredentials::read(format!("/proc/{host_tid}/status")).ok()? {
         Some(credentials) => credentials.run_function(function),
         None => Some(function()),

@@ -2,6 +2,7 @@
 
 mod cross_mount;
 pub mod filter;
+mod host_links;
 pub mod monitor;
 pub mod observations;
 mod rules;

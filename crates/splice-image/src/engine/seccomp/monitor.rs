@@ -7,10 +7,12 @@ use std::sync::{Arc, OnceLock};
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use syscalls::Sysno;
 
 use super::cross_mount::{is_linking_call, repeat_on_host};
 use super::filter::AUDIT_ARCH_X86_64;
+use super::host_links::{CopiedLinks, HostLinkCall};
 use super::observations::Observations;
 use super::writes::{CWD, CallDecoder, WRITE_FLAGS, is_writing_call, record_writing_call};
 use crate::engine::cpu_times::{CPU_TIME_CALLS, EarlierUsage};
@@ -46,6 +48,7 @@ pub struct Monitor {
     pub earlier_usage: Mutex<EarlierUsage>,
     /// It is set before a restored program runs.
     pub identities: OnceLock<IdentityTable>,
+    copied_links: Mutex<CopiedLinks>,
     /// The threads in a group stop, which `/proc` shows like any other ptrace stop.
     stopped_tids: Mutex<BTreeSet<i32>>,
     /// By thread, the last call that a signal has made the kernel restart under another number.
@@ -205,7 +208,12 @@ impl Monitor {
             }
             (Some(call), Some(launch)) if is_writing_call(call) => {
                 self.observations.lock().record_open_flags(tid as u32, call, data.args);
-                record_writing_call(&launch.write_log, tid as u32, call, data.args)
+                let log = &launch.write_log;
+                record_writing_call(log, tid as u32, call, data.args);
+                self.copied_links.lock().record_call(log, tid as u32, call, data.args[0]);
+                if let Some(call) = HostLinkCall::decode(log, tid as u32, call, data.args) {
+                    return self.replace_call(tid, &call);
+                }
             }
             _ => self.observations.lock().record_call(tid as u32, &data),
         }
@@ -214,6 +222,20 @@ impl Monitor {
         {
             return Ok(ptrace::syscall(Pid::from_raw(tid), None)?);
         }
+        deliver_signal(tid, 0)
+    }
+
+    /// Makes `call` on the host, and lets the kernel skip the thread's own.
+    fn replace_call(&self, tid: i32, call: &HostLinkCall) -> io::Result<()> {
+        let mut registers = get_registers(tid)?;
+        let has_own_sandbox = self.observations.lock().has_own_sandbox;
+        let result = if has_own_sandbox {
+            Err(Errno::PERM)
+        } else {
+            call.run_on_host(&self.copied_links.lock())
+        };
+        (registers.orig_rax, registers.rax) = (-1, encode_result(result));
+        set_registers(tid, registers)?;
         deliver_signal(tid, 0)
     }
 
@@ -240,7 +262,7 @@ impl Monitor {
             && !self.observations.lock().has_own_sandbox
             && let Some(result) = repeat_on_host(&launch.write_log, tid as u32, call, arguments)
         {
-            registers.rax = result.map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0);
+            registers.rax = encode_result(result);
             set_registers(tid, registers)?;
         }
         if let Some(call) = call.filter(|it| CPU_TIME_CALLS.contains(it) && registers.rax >= 0) {
@@ -262,4 +284,8 @@ impl Monitor {
         }
         continuations.deliver_signal(tid, 0)
     }
+}
+
+fn encode_result(result: Result<(), Errno>) -> i64 {
+    result.map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0)
 }

@@ -213,7 +213,7 @@ impl CallDecoder<'_> {
             .ok_or(io::ErrorKind::NotFound.into())
     }
 
-    fn read_path(&self, address: u64) -> io::Result<PathBuf> {
+    pub fn read_path(&self, address: u64) -> io::Result<PathBuf> {
         let mut buffer = [0; libc::PATH_MAX as usize];
         // The page after the path may be unmapped.
         let first_length = (PAGE_SIZE - address % PAGE_SIZE) as usize;

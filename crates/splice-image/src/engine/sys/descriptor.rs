@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use rustix::event::PollFlags;
 use socket2::SockAddr;
@@ -195,4 +195,15 @@ pub fn run_with_empty_table<T: Send>(mut function: impl FnMut() -> T + Send) -> 
         worker.ok().map(|worker| worker.join().unwrap_or_else(|it| std::panic::resume_unwind(it)))
     });
     result.unwrap_or_else(function)
+}
+
+/// Returns `false` if no process has the file open or mapped for writing, as a read lease proves.
+pub fn may_have_writer(fd: impl AsFd) -> bool {
+    // SAFETY: these commands take no pointer.
+    let run_command =
+        |command, value: i32| unsafe { libc::fcntl(fd.as_fd().as_raw_fd(), command, value) };
+    // A broken lease sends a signal, and the default `SIGIO` would end this process.
+    run_command(F_SETSIG, libc::SIGURG) != 0
+        || run_command(libc::F_SETLEASE, libc::F_RDLCK) != 0
+        || run_command(libc::F_SETLEASE, libc::F_UNLCK) != 0
 }
