@@ -116,7 +116,7 @@ impl NamespaceFlows {
 
     pub(super) fn relay_datagram(&mut self, context: &mut Context, id: ConnectionId, data: &[u8]) {
         let Some(flow) = self.find_addresses(context, id) else { return };
-        self.state.players.record_input(id, flow.source, context.now());
+        self.state.players.record_input(id, flow.source);
         let size = estimate_kernel_size(data);
         if !self.is_suspended && self.reserve_space(flow, size, true) {
             return self.injector.inject_datagram(flow, data, Verdict::Deliver);

@@ -13,7 +13,7 @@ use crate::forward::Client;
 
 /// A former player is forgotten once the server has sent it nothing for one to two periods.
 const FORMER_PLAYER_PERIOD: Duration = Duration::from_secs(300);
-/// A datagram that is older counts as one that needs no reply.
+/// A first datagram that is older counts as one that needs no reply.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_FORMER_PLAYER_COUNT: usize = 8192;
 
@@ -35,7 +35,7 @@ struct Player {
     origin: Origin,
     /// It has several after a change of its gateway. Replies take the last, which sent most recently.
     flows: Vec<ConnectionId>,
-    /// When it last sent, unless the server has replied since.
+    /// When its first flow began, until the server's first reply. A player that a move carried has none.
     #[serde(skip)]
     request_time: Option<Instant>,
 }
@@ -61,7 +61,7 @@ impl Players {
     /// Returns `source`, or another port of it if the server could not tell the new flow from another.
     ///
     /// A client that continues at another IP of the service keeps its address. One that uses two
-    /// ports, or awaits replies from two IPs at once, gets two.
+    /// ports, or dials a second IP while it awaits its first reply, gets two.
     pub fn add_flow(
         &mut self,
         id: ConnectionId,
@@ -85,17 +85,14 @@ impl Players {
                 return source;
             }
         }
-        let new_player = Player { origin, flows: Vec::new(), request_time: None };
+        let new_player = Player { origin, flows: Vec::new(), request_time: Some(now) };
         self.players.entry(source).or_insert(new_player).flows.push(id);
         source
     }
 
     /// Makes `id` the flow that gets the replies to `source`.
-    pub fn record_input(&mut self, id: ConnectionId, source: SocketAddr, now: Instant) {
-        let Some(Player { flows, request_time, .. }) = self.players.get_mut(&source) else {
-            return;
-        };
-        *request_time = Some(now);
+    pub fn record_input(&mut self, id: ConnectionId, source: SocketAddr) {
+        let Some(Player { flows, .. }) = self.players.get_mut(&source) else { return };
         if let Some(index) = flows.iter().position(|&other| other == id) {
             flows[index..].rotate_left(1);
         }
@@ -168,7 +165,7 @@ mod tests {
             });
         assert_eq!(sources.map(|source| source.port()), [5000, 5001, 5000]);
         for id in [1, 3].map(ConnectionId) {
-            players.record_input(id, source, Instant::now());
+            players.record_input(id, source);
             assert_eq!(players.find_recipient(source, Instant::now()), Recipient::Flow(id));
         }
     }
@@ -186,10 +183,11 @@ mod tests {
                 |id: ConnectionId| ["198.51.100.1:7", second_address][id.0 as usize].parse().ok();
             let (mut players, origin) = (Players::default(), create_origin("192.0.2.1"));
             players.add_flow(ConnectionId(0), origin, source, get_address, now);
-            players.record_input(ConnectionId(0), source, now);
             if is_answered {
                 players.find_recipient(source, now);
             }
+            // A server with a fixed tick rate has rarely answered a player's last datagram.
+            players.record_input(ConnectionId(0), source);
             let second_source = players.add_flow(ConnectionId(1), origin, source, get_address, now);
             assert_eq!(second_source.port(), expected_port, "{second_address} {is_answered}");
         }
