@@ -7,9 +7,11 @@ Found by an independent tester, a model.
 **Cause.** The rewriter passed every body unchanged.
 
 **Fix.** It classifies the first line of a body of known length. If a request line has arrived with the head, the request gets `Connection: close`, and the body passes.
-If such a line arrives later, a proxy's header after it resets the client.
+
+**A wrong first fix.** It also scanned a body whose first line resembled a request line, and reset the client at a proxy's header. The tester's upload
+`See https://example.com/report`, `Client IP: ...` then failed on every retry. A pasted request cannot be told from a hidden one, so no body is scanned now.
 
 **Rejected.** `Connection: close` for every body costs each client its connection. Scanning whole bodies resets uploads of logs and traces.
-So a handler that reads a part of a body, and keeps the connection, can still meet a hidden request.
+So a handler that leaves a body unread, and keeps the connection, can still meet a hidden request, if the client sends the body after the head.
 
-**Test.** `claim_in_a_body_that_starts_as_a_request_closes_or_resets_the_connection`.
+**Test.** `body_passes_unchanged_and_closes_the_connection_only_if_it_starts_as_a_request`.

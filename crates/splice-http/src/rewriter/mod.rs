@@ -71,14 +71,8 @@ enum Position {
     Headers(Vec<u8>),
     /// The rest of a raw stream in which the server may find requests, although the rewriter cannot.
     Ambiguous(ClaimScanner),
-    /// A body of known length, which a server that does not read it would parse as the next request.
-    /// `line` is its first line, until that is classified.
-    UncheckedBody {
-        remaining_len: u64,
-        line: Option<StartLine>,
-        scanner: ClaimScanner,
-        has_upgrade: bool,
-    },
+    /// In a raw stream, the line after a [`StartLineKind::Versionless`] one. It is a header only in HTTP.
+    SecondLine(ClaimScanner),
 }
 
 impl Position {
@@ -161,46 +155,48 @@ impl RequestRewriter {
                         StartLineKind::Request(line) => Position::Headers(line),
                         StartLineKind::Preface(len) => Position::Preface(len),
                         StartLineKind::OtherProtocol if !*follows_request => Position::End,
+                        StartLineKind::Versionless if !*follows_request => {
+                            Position::SecondLine(std::mem::take(scanner))
+                        }
                         _ => Position::Ambiguous(std::mem::take(scanner)),
                     };
                 }
                 1
             }
+            Position::SecondLine(scanner) => {
+                let (is_empty, has_name) = (scanner.is_line_empty(), scanner.has_field_name());
+                scanner.check_byte(input[0])?;
+                match input[0] {
+                    b':' if has_name => {
+                        self.position = Position::Ambiguous(std::mem::take(scanner));
+                    }
+                    b'\r' | b'\n' if is_empty => self.position = Position::create_start_line(false),
+                    b':' | b'\r' | b'\n' => self.position = Position::End,
+                    _ => {}
+                }
+                1
+            }
             Position::Headers(request_line) => {
                 let len = match input {
-                    [b'\n', ..] => Some(1),
-                    [b'\r', b'\n', ..] => Some(2),
-                    _ => find_end(input, HEAD_ENDS, &mut self.scanned_len)?,
+                    [b'\n', ..] => Ok(Some(1)),
+                    [b'\r', b'\n', ..] => Ok(Some(2)),
+                    _ => find_end(input, HEAD_ENDS, &mut self.scanned_len),
                 };
-                let Some(len) = len else { return Ok(None) };
-                let head = [request_line, &input[..len]].concat();
+                let Some(len) = len.transpose() else { return Ok(None) };
                 self.scanned_len = 0;
-                return self.rewrite_head(&head, &input[len..], output).map(|()| Some(len));
+                if let Ok(len) = len {
+                    let head = [request_line, &input[..len]].concat();
+                    if self.rewrite_head(&head, &input[len..], output).is_ok() {
+                        return Ok(Some(len));
+                    }
+                }
+                // The server may accept a head that is malformed or too long for the rewriter.
+                self.position = Position::Ambiguous(ClaimScanner::default());
+                0
             }
             Position::Ambiguous(scanner) => {
                 input.iter().try_for_each(|&byte| scanner.check_byte(byte))?;
                 input.len()
-            }
-            Position::UncheckedBody { remaining_len, line, scanner, has_upgrade } => {
-                let (mut len, mut is_harmless) = (0, false);
-                for &byte in input.iter().take(*remaining_len as usize) {
-                    // The first line is no header.
-                    if let (Err(error), None) = (scanner.check_byte(byte), &line) {
-                        return Err(error);
-                    }
-                    len += 1;
-                    if let Some(kind) = line.as_mut().and_then(|line| line.push_byte(byte)) {
-                        *line = None;
-                        is_harmless = matches!(kind, StartLineKind::OtherProtocol);
-                        break;
-                    }
-                }
-                *remaining_len -= len as u64;
-                if is_harmless || *remaining_len == 0 {
-                    let (body, has_upgrade) = (Body::Length(*remaining_len), *has_upgrade);
-                    self.position = self.get_body_position(body, has_upgrade);
-                }
-                len
             }
             // Some servers merge trailers into the headers.
             Position::Body(Body::Line(LineKind::Trailer, _)) => {
@@ -277,15 +273,6 @@ impl RequestRewriter {
         Ok(Some(unchanged_len))
     }
 
-    fn get_body_position(&self, body: Body, has_upgrade: bool) -> Position {
-        match body {
-            Body::Length(_) if !has_upgrade && !self.is_raw => Position::End,
-            // WebSocket frames need no scan, like any stream that starts as another protocol.
-            Body::Length(0) if has_upgrade && self.is_raw => Position::create_start_line(false),
-            body => Position::Body(body),
-        }
-    }
-
     /// `rest` is the input after `head` that has arrived so far.
     fn rewrite_head(&mut self, head: &[u8], rest: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
         let lines = Vec::from_iter(list_lines(head));
@@ -302,11 +289,10 @@ impl RequestRewriter {
         self.position = match body {
             // A tunnel stays unchanged. A server that opens none closes the connection.
             _ if self.is_raw && request.method == Some("CONNECT") => Position::End,
-            Body::Length(remaining_len @ 1..) if !should_close => {
-                let (line, scanner) = Default::default();
-                Position::UncheckedBody { remaining_len, line: Some(line), scanner, has_upgrade }
-            }
-            body => self.get_body_position(body, has_upgrade),
+            Body::Length(_) if !has_upgrade && !self.is_raw => Position::End,
+            // WebSocket frames need no scan, like any stream that starts as another protocol.
+            Body::Length(0) if has_upgrade && self.is_raw => Position::create_start_line(false),
+            body => Position::Body(body),
         };
         if !self.is_raw {
             output.extend_from_slice(request_line);

@@ -28,8 +28,10 @@ pub(super) enum StartLineKind {
     Request(Vec<u8>),
     /// This much of HTTP/2's preface.
     Preface(usize),
-    /// No valid request line, but a lenient server may parse headers after it, as in HTTP/0.9.
+    /// An invalid request line of HTTP, which a lenient server may accept.
     Ambiguous,
+    /// Such as `GET /`, which is both a request of HTTP/0.9 and a command of Redis.
+    Versionless,
     OtherProtocol,
 }
 
@@ -46,8 +48,13 @@ impl StartLine {
             Some(classify_line(std::mem::take(&mut self.bytes)))
         } else if !self.has_method && !is_token_byte(byte) {
             Some(StartLineKind::OtherProtocol)
+        } else if self.bytes.len() > MAX_BLOCK_LEN {
+            Some(match list_words(&self.bytes)[..] {
+                [method, target] if is_method(method) && is_url(target) => StartLineKind::Ambiguous,
+                _ => StartLineKind::OtherProtocol,
+            })
         } else {
-            (self.bytes.len() > MAX_BLOCK_LEN).then_some(StartLineKind::Ambiguous)
+            None
         }
     }
 }
@@ -62,17 +69,33 @@ fn classify_line(line: Vec<u8>) -> StartLineKind {
     {
         return StartLineKind::Request(line);
     }
-    let mut words = line.split(|&byte| is_separator(byte)).filter(|word| !word.is_empty());
-    let (Some(method), Some(target)) = (words.next(), words.next()) else {
-        return StartLineKind::OtherProtocol;
-    };
-    let has_version = line.windows(5).any(|it| it.eq_ignore_ascii_case(b"HTTP/"));
-    let has_url = matches!(target, [b'/', ..] | b"*") || target.windows(3).any(|it| it == b"://");
-    if has_version || has_url || method == b"GET" {
-        StartLineKind::Ambiguous
-    } else {
-        StartLineKind::OtherProtocol
+    match list_words(&line)[..] {
+        [_, _, version] if is_version(version) => StartLineKind::Ambiguous,
+        [method, _, ref rest @ ..] if is_method(method) && rest.iter().any(|it| is_version(it)) => {
+            StartLineKind::Ambiguous
+        }
+        // Node accepts these two methods with the version of RTSP too.
+        [b"GET" | b"POST", _, ..] => StartLineKind::Versionless,
+        [method, target] if is_method(method) && is_url(target) => StartLineKind::Versionless,
+        _ => StartLineKind::OtherProtocol,
     }
+}
+
+fn list_words(line: &[u8]) -> Vec<&[u8]> {
+    line.split(|&byte| is_separator(byte)).filter(|word| !word.is_empty()).collect()
+}
+
+/// Returns whether `word` has the form of a registered method, unlike the first word of a sentence.
+fn is_method(word: &[u8]) -> bool {
+    word.len() >= 3 && !word.iter().any(u8::is_ascii_lowercase)
+}
+
+fn is_url(word: &[u8]) -> bool {
+    matches!(word, [b'/', ..] | b"*") || word.windows(3).any(|it| it == b"://")
+}
+
+fn is_version(word: &[u8]) -> bool {
+    word.get(..5).is_some_and(|it| it.eq_ignore_ascii_case(b"HTTP/")) && word.contains(&b'.')
 }
 
 /// Python's `http.server` splits a request line at each of these.
@@ -95,6 +118,16 @@ pub(super) struct ClaimScanner {
 }
 
 impl ClaimScanner {
+    pub fn is_line_empty(&self) -> bool {
+        self.name.is_empty()
+    }
+
+    /// Returns whether the current line starts with a token, which a colon would make a header's name.
+    pub fn has_field_name(&self) -> bool {
+        let name = self.name.trim_ascii_end();
+        !name.is_empty() && name.iter().all(|&byte| is_token_byte(byte))
+    }
+
     /// Fails at the colon of a proxy's header, and at HTTP/2, whose headers it cannot read.
     pub fn check_byte(&mut self, byte: u8) -> io::Result<()> {
         self.preface_match_len = match PREFACE_SUFFIX.get(self.preface_match_len) {
@@ -110,7 +143,7 @@ impl ClaimScanner {
                 self.is_in_value = false;
             }
             _ if self.is_in_value => {}
-            b':' if is_proxy_header(self.name.trim_ascii_end()) => {
+            b':' if self.has_field_name() && is_proxy_header(self.name.trim_ascii_end()) => {
                 return Err(create_error("a proxy's header is outside a valid HTTP request"));
             }
             b':' => self.is_in_value = true,

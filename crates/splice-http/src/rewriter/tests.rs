@@ -194,6 +194,13 @@ fn other_protocol_in_a_raw_stream_passes_unchanged_and_at_once() {
         b"EHLO a\r\nDATA\r\nX-Originating-IP: 1\r\n",
         b"GET /key\r\nSET /key X-Real-IP:\r\n",
         b"OPTIONS rtsp://a RTSP/1.0\r\nCSeq: 1\r\n\r\n",
+        b"OPTIONS rtsp://a RTSP/1.0\r\nCSeq: 1\r\nX-Client-IP: 1\r\n\r\n",
+        b"get /index.html\r\nset a 0 0 14\r\nX-Real-IP: 1\r\n\r\n",
+        b"GET a\r\nGET b:1\r\n*2\r\n$4\r\nECHO\r\n$12\r\nX-Real-IP: 1\r\n",
+        b"GET /a\r\n\r\n*2\r\n$4\r\nECHO\r\n$12\r\nX-Real-IP: 1\r\n",
+        b"see https://example.com\nForwarded: hello\n",
+        b"Our new HTTP/1.1 endpoint is slow\nForwarded: hello\n",
+        b"GET /a\nforwarded from bob: hello\n",
         b"PRIVMSG",
     ] {
         for len in 0..=input.len() {
@@ -215,13 +222,14 @@ fn tunnel_in_a_raw_stream_passes_unchanged() {
 fn claim_after_an_invalid_request_line_is_refused() {
     let long_line = [&b"GET /"[..], &[b'a'; MAX_BLOCK_LEN], b" HTTP/1.1\r\n"].concat();
     for start in [
-        &b"GET /\r\n"[..],
-        b"GET a\r\n",
+        &b"GET /\r\nHost: a\r\n"[..],
+        b"GET a\r\nHost: a\r\n",
+        b"GET / HTTP/1.1\r\nA: b\r\n c\r\n",
         b"PUT\t/ HTTP/1.1\r\n",
         b"\x0b\xa0PUT\x85a HTTP/1.1\r\n",
         b"GET / HTTP/1.2\r\n",
         b"GET / HTTP/1.1\r",
-        b"OPTIONS * RTSP/1.0\r\n",
+        b"POST / RTSP/1.0\r\nHost: a\r\n",
         b"GET / HTTP/1.1\r\n\r\n\0\r\nGET / HTTP/1.1\r\n",
         b"PRI * HTTP/2.0\r\n",
         &long_line,
@@ -232,6 +240,24 @@ fn claim_after_an_invalid_request_line_is_refused() {
                 assert!(result.is_err(), "{}", start.escape_ascii());
             }
         }
+    }
+}
+
+#[test]
+fn claim_directly_after_a_line_without_a_version_is_refused() {
+    for start in ["GET /", "GET a", "PUT /"] {
+        let input = format!("{start}\r\nx_real_ip : 1\r\n\r\n");
+        assert!(rewrite_raw_stream(input.as_bytes(), 1).is_err(), "{start}");
+    }
+}
+
+#[test]
+fn malformed_head_without_a_claim_passes_unchanged_in_a_raw_stream() {
+    let long_header = format!("A: {}", "a".repeat(2 * MAX_BLOCK_LEN));
+    for header in ["A: b\r\n c", "Client IP: 1", "Content-Length:", &long_header] {
+        let input = format!("POST / HTTP/1.1\r\n{header}\r\n\r\n");
+        let output = rewrite_raw_stream(input.as_bytes(), 7).unwrap();
+        assert!(output == input.as_bytes(), "{header:.20}");
     }
 }
 
@@ -259,24 +285,24 @@ fn tls_is_refused_in_each_form_and_other_binary_protocols_pass() {
 }
 
 #[test]
-fn claim_in_a_body_that_starts_as_a_request_closes_or_resets_the_connection() {
-    let claim = "GET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n";
-    let create_request =
-        |body: &str| format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
-    for create_rewriter in [RequestRewriter::new, RequestRewriter::for_raw_stream] {
-        let rewrite_request = |body: &str, step_len| {
-            let rewriter = create_rewriter(create_origin("::1", false));
-            let output = rewrite_input(rewriter, create_request(body).as_bytes(), step_len);
-            output.ok().map(|it| String::from_utf8(it).unwrap())
-        };
-        let output = rewrite_request(claim, usize::MAX).unwrap();
-        assert!(output.contains("Connection: close") && output.ends_with(claim), "{output}");
-        assert_eq!(rewrite_request(claim, 1), None);
-        assert_eq!(rewrite_request(&format!("\r\n{claim}"), 1), None);
-        for step_len in STEP_LENS {
-            let body = format!("--boundary\r\n\r\n{claim}");
-            let output = rewrite_request(&body, step_len).unwrap();
-            assert!(!output.contains("Connection: close") && output.ends_with(&body), "{output}");
+fn body_passes_unchanged_and_closes_the_connection_only_if_it_starts_as_a_request() {
+    for (body, is_request) in [
+        ("GET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n", true),
+        ("\r\nGET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n", true),
+        ("--boundary\r\n\r\nGET / HTTP/1.1\r\nX-Real-IP: 1\r\n\r\n", false),
+        ("See https://example.com/report\nClient IP: 1\n", false),
+        ("Our HTTP/2 endpoint is slow\n\nForwarded: hello\n", false),
+    ] {
+        let input = format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        for create_rewriter in [RequestRewriter::new, RequestRewriter::for_raw_stream] {
+            for step_len in STEP_LENS {
+                let rewriter = create_rewriter(create_origin("::1", false));
+                let output = rewrite_input(rewriter, input.as_bytes(), step_len).unwrap();
+                let output = String::from_utf8(output).unwrap();
+                assert!(output.ends_with(&format!("\r\n\r\n{body}")), "{output}");
+                let should_close = is_request && step_len == usize::MAX;
+                assert_eq!(output.contains("Connection: close"), should_close, "{output}");
+            }
         }
     }
 }
