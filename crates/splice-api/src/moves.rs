@@ -7,6 +7,9 @@ use splice_proto::id::{Epoch, MapVersion, MoveId};
 
 use crate::Instance;
 
+/// Begins the `Move::reason` of a completed move that kept the clients, but not the working directory.
+pub const ABANDONED_FILES_REASON: &str = "its files stay behind on host";
+
 /// Identifies a batch, reshuffle or evacuation: the map version that created it.
 pub type OperationId = MapVersion;
 
@@ -162,7 +165,12 @@ impl Move {
         let count = self.reset_connection_count;
         let resets =
             (count > 0).then(|| format!("{count} clients that blocked the move are reset"));
-        resets.into_iter().chain(self.describe_interrupted_work()).reduce(|a, b| a + "; " + &b)
+        let files = self.reason.clone().filter(|it| it.starts_with(ABANDONED_FILES_REASON));
+        files
+            .into_iter()
+            .chain(resets)
+            .chain(self.describe_interrupted_work())
+            .reduce(|a, b| a + "; " + &b)
     }
 
     /// Returns what the forced move has interrupted without closing a client, if anything.

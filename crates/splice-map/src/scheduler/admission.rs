@@ -395,9 +395,15 @@ impl<'a> MovePlanner<'a, '_> {
         if let Some(host) = &record.request.to {
             return self.capacity.check_target(service, host, state_bytes);
         }
-        if service.should_stay_with_files(record, &self.observation.map.cluster) {
+        let cluster = &self.observation.map.cluster;
+        // The restart on the files needs their agent, so the holder serves until that is back.
+        if service.would_restart_on_files(record, cluster)
+            && cluster.hosts.get(source_host).is_some_and(|host| host.is_silent)
+        {
+            self.capacity.check_target(service, source_host, 0)?;
+        }
+        if service.should_stay_with_files(record, cluster) {
             // The target of a takeover only tests the program, which any host can do.
-            let cluster = &self.observation.map.cluster;
             let is_optional = service.files.get_required_host().is_none()
                 || service.plan_forced_takeover(record, cluster).is_some();
             match self.capacity.check_target(service, source_host, 0) {

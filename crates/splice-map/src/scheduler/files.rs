@@ -33,8 +33,13 @@ impl<'a> Observation<'a> {
         }
         let Some(current) = service.files.get_current() else { return FilePlacement::Anywhere };
         let host = current.host.as_str();
-        let mut copies = service.files.get_candidate().into_iter().chain([current]);
-        if copies.any(|copy| self.should_await_exit(service, copy)) {
+        // A holder that served beside a silent agent has shown that its host was up.
+        let may_return = self.may_return(host)
+            || self.map.cluster.hosts.contains_key(host)
+                && !self.is_unheld_for(service, self.get_return_timeout_ms(host));
+        let candidate = service.files.get_candidate().map(|it| (it, self.may_return(&it.host)));
+        let mut copies = candidate.into_iter().chain([(current, may_return)]);
+        if copies.any(|(copy, may_return)| self.should_await_exit(service, copy, may_return)) {
             return FilePlacement::Deferred;
         }
         if !current.is_required() {
@@ -55,7 +60,7 @@ impl<'a> Observation<'a> {
         match self.is_agent_live(host) {
             true if self.should_await_reboot(service, host) => FilePlacement::Deferred,
             true => FilePlacement::Required(host),
-            false if self.may_return(host) => FilePlacement::Deferred,
+            false if may_return => FilePlacement::Deferred,
             false => FilePlacement::Anywhere,
         }
     }
@@ -70,13 +75,18 @@ impl<'a> Observation<'a> {
     }
 
     /// Returns whether the instance of `copy` may still write, or its agent has yet to say what it
-    /// has left.
-    fn should_await_exit(&self, service: &ServiceRecord, copy: &FileCopy) -> bool {
+    /// has left. `may_return` says that its host is live, or is still awaited.
+    fn should_await_exit(
+        &self,
+        service: &ServiceRecord,
+        copy: &FileCopy,
+        may_return: bool,
+    ) -> bool {
         if !copy.is_state || copy.instance_id.and_then(|id| service.get_instance(id)).is_none() {
             return false;
         }
         match copy.has_files {
-            true => self.may_return(&copy.host),
+            true => may_return,
             // Its final save may be its first file.
             false => self.is_agent_live(&copy.host),
         }

@@ -6,7 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 use splice_api::{
-    Directive, DirectoryOrigin, DirectoryStatus, InstanceFiles, InventoryDirectory, MoveMode,
+    ABANDONED_FILES_REASON, Directive, DirectoryOrigin, DirectoryStatus, InstanceFiles,
+    InventoryDirectory, MoveMode,
 };
 use splice_proto::id::{Epoch, InstanceId};
 
@@ -222,8 +223,37 @@ impl ServiceRecord {
             // The first file of an adapter may come before the release. A takeover checks again.
             && (self.files.get_required_host().is_some() || !self.is_unmodified_server())
             && !self.has_own_working_directory()
-            && !self.is_leaving_host(record)
+            && (!self.is_leaving_host(record) || self.would_abandon_files(record) && record.uses_declared_state)
             && replaces_program
+    }
+
+    /// Returns whether `record` is a takeover whose next holder needs the files of this one.
+    pub fn would_restart_on_files(&self, record: &MoveRecord, cluster: &Cluster) -> bool {
+        (self.files.get_required_host().is_some()
+            || self.has_external_files(self.revisions.running.revision_index))
+            && !self.is_leaving_host(record)
+            && self.plan_forced_takeover(record, cluster).is_some()
+    }
+
+    /// Returns whether a transfer of declared state to another host would leave files behind, which no
+    /// operator has forced. The retries after SIGTERM are forced without one.
+    pub(super) fn would_abandon_files(&self, record: &MoveRecord) -> bool {
+        self.files.get_required_host().is_some()
+            && !self.has_own_working_directory()
+            && (!record.request.force || record.departure.is_some())
+    }
+
+    /// Marks the completed move of `epoch` as a loss, if its declared state has left the files' host.
+    pub(super) fn record_abandoned_files(&mut self, epoch: Epoch) -> Option<()> {
+        let host = self
+            .files
+            .get_required_host()
+            .filter(|_| !self.has_own_working_directory())?
+            .to_owned();
+        let record = self.find_move_by_epoch(epoch).filter(|it| it.uses_declared_state)?;
+        record.status.target.as_ref().filter(|target| target.host != host)?;
+        record.status.reason = Some(format!("{ABANDONED_FILES_REASON} {host}"));
+        Some(())
     }
 
     /// Returns whether the service names a working directory, of whose files control knows nothing.

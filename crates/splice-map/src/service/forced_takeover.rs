@@ -12,7 +12,8 @@ use splice_proto::{
 };
 
 use super::{
-    DEFAULT_MAX_ATTEMPTS, MoveRecord, ServiceRecord, moves::AttemptFailure, refusals::TargetRefusal,
+    DEFAULT_MAX_ATTEMPTS, DepartureCause, MoveRecord, ServiceRecord, moves::AttemptFailure,
+    refusals::TargetRefusal,
 };
 use crate::state::{Cluster, LossKind};
 
@@ -69,7 +70,13 @@ impl ServiceRecord {
         // The next target starts a program, so its agent checks that this is the running one.
         let lacks_image_support =
             details.is_target_refusal && cause.contains(MISSING_IMAGE_SUPPORT);
-        let has_fallback = is_same_build && self.allows_rollouts();
+        // Declared state carries no files. Only a holder whose host stays can be replaced beside them.
+        let record = self.get_active_move()?;
+        let must_leave = self.is_leaving_host(record)
+            && record.departure.is_none_or(|it| it.cause == DepartureCause::Shutdown);
+        let has_fallback = is_same_build
+            && self.allows_rollouts()
+            && !(must_leave && self.would_abandon_files(record));
         let record = self.find_move_by_epoch(epoch)?;
         record.status.reset_connection_count += details.reset_connection_count;
         // Declared state loses less than a takeover, or than the holder's exit.

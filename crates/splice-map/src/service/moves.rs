@@ -353,6 +353,7 @@ impl ServiceRecord {
         record.status.committed_version = Some(cluster.version);
         record.status.committed_at_ms = Some(cluster.time_ms);
         self.previous_holder = record.status.source.clone();
+        self.record_abandoned_files(epoch);
         if let Some(reason) = target_failure {
             self.promote_replica(reason, cluster);
             self.fail_open_trial(reason, cluster);

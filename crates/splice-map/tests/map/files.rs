@@ -1,10 +1,13 @@
 //! Which copy of a server's files the next generation gets, after faults around a move's release.
 
-use splice_api::{AgentReport, DirectoryOrigin, DirectoryStatus, InstanceReport};
+use splice_api::*;
 use splice_map::{Command, LossKind};
-use splice_proto::{id::InstanceId, route::Grant};
+use splice_proto::{
+    id::{InstanceId, MoveId},
+    route::Grant,
+};
 
-use crate::fleet::{Fleet, build_move, build_release};
+use crate::fleet::{Fleet, build_abort, build_move, build_release};
 
 /// Returns the source, the grant and the target's host of a move of a server with files on `h0`.
 fn grant_move_with_files() -> (Fleet, InstanceId, Grant, String) {
@@ -82,6 +85,83 @@ fn lost_target_that_may_have_served_is_awaited_and_then_recorded() {
     let loss = fleet.map.list_losses().pop().unwrap();
     assert_eq!(loss.kind, LossKind::FilesLost);
     assert!(loss.description.ends_with(&format!("host {host}")), "{}", loss.description);
+}
+
+#[test]
+fn restart_beside_a_long_silent_agent_waits_for_the_files() {
+    for is_rollout in [false, true] {
+        let mut fleet = create_server_with_files();
+        let holder = fleet.get_holder("s0");
+        fleet.silence_nodes(&["h0"]);
+        let run_beside_holder = |fleet: &mut Fleet, duration_s| {
+            for _ in 0..duration_s {
+                let (instance_id, now_ms) = (holder.instance_id, fleet.now_ms);
+                fleet.scheduler.record_instance_heartbeat(instance_id, Default::default(), now_ms);
+                fleet.run_for(1_000);
+            }
+        };
+        run_beside_holder(&mut fleet, 60);
+        if is_rollout {
+            fleet.set_command(0..1, "next");
+            let request = RolloutRequest { force: true, ..RolloutRequest::default() };
+            fleet.start_operation(Command::StartRollout(request));
+        } else {
+            fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
+        }
+        run_beside_holder(&mut fleet, 30);
+        assert_eq!(fleet.get_service("s0").holder, is_rollout.then(|| holder.clone()));
+        fleet.silence_nodes(&[]);
+        fleet.run_for(5_000);
+        let Service { holder, generation, .. } = fleet.get_service("s0");
+        assert_eq!((holder.unwrap().host, generation.0), ("h0".to_owned(), 2));
+    }
+}
+
+#[test]
+fn only_an_operator_can_force_declared_state_away_from_the_files() {
+    for (action, expected_host) in
+        [("evacuation", "h0"), ("shutdown", "h0"), ("sigterm", "h0"), ("forced evacuation", "")]
+    {
+        let mut fleet = create_server_with_files();
+        let instance_id = fleet.get_holder("s0").instance_id;
+        let adapter = AdapterProgram { allows_rollouts: true, hello: "{}".into() };
+        fleet.report(instance_id, InstanceReport::RunsAdapter { adapter });
+        let remaining_ms = 80_000;
+        match action {
+            "shutdown" => fleet
+                .report_as_agent("h0", AgentReport::ShutdownStarted { instance_id, remaining_ms }),
+            "sigterm" => {
+                fleet.report(instance_id, InstanceReport::TerminationStarted { remaining_ms })
+            }
+            _ => {
+                let request =
+                    EvacuateRequest { force: expected_host.is_empty(), ..Default::default() };
+                fleet.start_operation(Command::Evacuate { host: "h0".to_owned(), request });
+            }
+        }
+        for _ in 0..100 {
+            fleet.tick();
+            let Some(target) = fleet.get_service("s0").target else { continue };
+            let launch = fleet.map.get_launch(&target.host, target.instance_id).unwrap();
+            fleet.report(target.instance_id, InstanceReport::Ready { pid: 1 });
+            let grant = fleet.get_instance_view(instance_id).route.unwrap().pending.unwrap();
+            let mut report = match launch.adapter {
+                Some(_) => build_abort(&grant, false),
+                None => build_release(&grant, 0),
+            };
+            if let InstanceReport::Aborted { details, reason, .. } = &mut report {
+                (details.permits_takeover, details.is_target_refusal) = (true, true);
+                *reason = MISSING_IMAGE_SUPPORT.to_owned();
+            }
+            fleet.report(instance_id, report);
+        }
+        let holder = fleet.get_holder("s0");
+        assert_eq!(holder.host == "h0", expected_host == "h0", "{action}");
+        let has_moved = ["sigterm", "forced evacuation"].contains(&action);
+        assert_eq!(holder.instance_id != instance_id, has_moved, "{action}");
+        let is_lost = fleet.get_move(MoveId(1)).describe_loss().is_some();
+        assert_eq!(is_lost, holder.host != "h0", "{action}");
+    }
 }
 
 #[test]
