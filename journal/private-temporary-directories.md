@@ -22,7 +22,7 @@ These were compared by reasoning, and only the last was built.
 - A private directory moves whole, like the working directory, without its links. What a server creates inside a directory of the host still moves [entry by entry](image-host-files.md).
 - Init offers two mount namespaces, because the agent must mount before Landlock applies, and only the image says which one is needed. A running image of 0.5.0 keeps the host's directories:
   with links in place of its files, `shm_open` would fail, and `unlink` would leave the file.
-- An empty private directory is not mentioned in the image, so such a server can still move to a sidecar of 0.5.0.
+- Such a server [does not move to release 0.5.0](bugs/old-target-drops-alias-paths.md), even if its directories are empty.
 
 **Costs.** Temporary files end with the instance, and use the agent's disk. `getcwd` and `realpath` show `/splice-host` for an entry of the host.
 A program of the host no longer finds the server's socket in `/tmp`. A declared path directly in one of the three directories gives the server the host's again.

@@ -11,7 +11,12 @@ from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 from cluster import SPLICE_BINARY, get_release_binary, run_dev_cluster
-from forwarded_server import TIMEOUT_S, create_tcp_service
+from forwarded_server import (
+    TIMEOUT_S,
+    EvaluatingClient,
+    build_evaluating_command,
+    create_tcp_service,
+)
 from gateway_upgrade import create_upgrader
 from sidecar_commands import wrap_in_sidecar
 from test_upgrade import upgrade_node
@@ -78,3 +83,25 @@ def test_database_survives_each_step_of_the_upgrade(tmp_path: Path) -> None:
         os.kill(holder["pid"], signal.SIGKILL)
         cluster.wait_for_new_holder("store", holder)
         assert stack.enter_context(connect_client(address)).incr("count") == count + 1
+
+
+def test_server_with_private_directories_stays_off_the_previous_release(tmp_path: Path) -> None:
+    binary, released_binary = tmp_path / "splice", get_release_binary("0.5.0")
+    binary.symlink_to(SPLICE_BINARY)
+    options = "--control-nodes=1", "--gateways=1", "--hosts=2"
+    with run_dev_cluster(tmp_path / "cluster", *options, binary=released_binary) as cluster:
+        for node in cluster.control_nodes[0], cluster.agents[0]:
+            upgrade_node(cluster, node)
+        port, command = cluster.allocate_port(), [str(binary), *build_evaluating_command()[1:]]
+        placement = f"--listen=tcp://0.0.0.0:{port}", f"--host={cluster.agents[0].name}"
+        cluster.run_command("service", "create", "server", *placement, "--", *command)
+        with EvaluatingClient((cluster.gateways[0].public_ip, port)) as client:
+            for sidecar_binary, cause in (
+                (SPLICE_BINARY, "has no private /tmp: upgrade its agent"),
+                (released_binary, "cannot read images of version 2"),
+            ):
+                binary.unlink()
+                binary.symlink_to(sidecar_binary)
+                result = cluster.run_command("move", "server", check=False)
+                assert cause in result.stderr
+                assert client.evaluate("os.path.isdir('/splice-host/tmp')")

@@ -20,7 +20,7 @@ use super::memory::raw_clock::read_skew_ns;
 use super::parallel::run_both;
 use super::process_state::capture_states;
 use super::program::ProgramState;
-use super::records::{FORMAT_VERSION, FinalState, Record, RecordWriter};
+use super::records::{FORMAT_VERSION, FinalState, PREVIOUS_FORMAT_VERSION, Record, RecordWriter};
 use super::refusals::{RefusalList, convert_error, explain_error};
 use super::start_times::list_readers;
 use super::stop::{StoppedTree, Stopper};
@@ -181,17 +181,18 @@ impl Capture<'_> {
             self.program.cpu_features.clone(),
             launch.is_root_user,
         )?;
-        self.writer.send(&Record::Version(FORMAT_VERSION))?;
+        // Release 0.5.0 would ignore the view, and restore the program without its aliases.
+        let view = self.program.get_host_view();
+        let version =
+            if view.has_private_directories { FORMAT_VERSION } else { PREVIOUS_FORMAT_VERSION };
+        self.writer.send(&Record::Version(version))?;
         let header = Record::Header {
             root_pid: launch.root.pid,
             host,
             required_features: CPU_FEATURES.clone(),
             clocks: self.clocks.take_sample(),
         };
-        let payload = postcard::to_vec(&(
-            self.program.get_host_view(),
-            CpuLayout::read(self.program.cpu_count),
-        ))?;
+        let payload = postcard::to_vec(&(view, CpuLayout::read(self.program.cpu_count)))?;
         self.writer.send_with_payload(&header, payload.len(), |it| it.copy_from_slice(&payload))?;
         if let Some(table) = self.program.monitor.identities.get() {
             self.writer.send(&Record::Identities(table.clone()))?;

@@ -26,7 +26,7 @@ use super::sys::seccomp::install_filter;
 use super::threads::interrupted::InterruptedCalls;
 use super::threads::scheduling::{Scheduling, limit_affinity};
 use super::tracer::TRACE_OPTIONS;
-use crate::{HostRequirements, HostView, ProgramOptions, Refusal};
+use crate::{Cause, HostRequirements, HostView, ProgramOptions, Refusal};
 
 pub(crate) struct ProgramState {
     pub options: ProgramOptions,
@@ -96,9 +96,12 @@ impl ProgramState {
         mut view: HostView,
         spawn: impl FnOnce(HostView, OwnedFd),
     ) -> Result<Self> {
-        // Without private directories here, the first file in one of them refuses the move.
+        // Even if they are empty, the program may have paths below their aliases in its memory.
+        ensure!(
+            !view.has_private_directories || !options.paths.private.is_empty(),
+            Cause::IncompatibleTarget("has no private /tmp: upgrade its agent".into())
+        );
         options.paths.private.retain(|_| view.has_private_directories);
-        view.has_private_directories = !options.paths.private.is_empty();
         view.host_name.take_if(|name| *name == read_host_name());
         let (mut state, channel, hook_channel) = Self::create(options, cpu_features)?;
         state.cpu_count = cpu_count;

@@ -31,7 +31,9 @@ use crate::events::EventSender;
 use crate::{MAX_RECORD_BYTES, SourceEvent};
 
 /// Increase it with each release that changes a record, and keep reading the previous version.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// The version of release 0.5.0, and still that of a program without private temporary directories.
+pub const PREVIOUS_FORMAT_VERSION: u32 = 1;
 
 const HAS_SUCCESSOR: u8 = 1;
 const IS_COMPRESSED: u8 = 2;

@@ -22,7 +22,7 @@ use super::memory::robust_lists::HiddenRobustLists;
 use super::memory::vdso::VdsoRedirection;
 use super::process_state::{ProcessState, raise_oom_score};
 use super::program::ProgramState;
-use super::records::{FORMAT_VERSION, FinalState, Record, RecordReader};
+use super::records::{FORMAT_VERSION, FinalState, PREVIOUS_FORMAT_VERSION, Record, RecordReader};
 use super::refusals::{convert_error, explain_error};
 use super::skeleton::Skeleton;
 use super::sys::ptrace::get_extended_state;
@@ -140,7 +140,7 @@ impl Restorer {
             bail!("the image has no version")
         };
         ensure!(
-            version == FORMAT_VERSION,
+            [PREVIOUS_FORMAT_VERSION, FORMAT_VERSION].contains(&version),
             Cause::IncompatibleTarget(format!("cannot read images of version {version}"))
         );
         let (Record::Header { root_pid, host, required_features, clocks }, payload) =
