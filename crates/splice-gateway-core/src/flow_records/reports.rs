@@ -52,6 +52,8 @@ pub(super) struct Reports {
     /// The same in `marks`.
     marked_owner: Option<(Incarnation, MapVersion)>,
     pending: Option<PendingReport>,
+    /// After an upgrade, the predecessor's [`FlowRecords::list_incomplete_ports`].
+    inherited_incomplete_ports: Option<BTreeSet<u16>>,
 }
 
 #[derive(Default)]
@@ -116,8 +118,12 @@ impl Reports {
         let read_marks = |it| self.marks.as_ref()?.read_marks(it, record_epoch);
         let ports = previous.map_or(Some(Vec::new()), read_marks);
         self.complete_time = Some(if ports.is_some() { now } else { complete_time });
+        let incomplete_ports = self.inherited_incomplete_ports.take();
         for port in ports.unwrap_or_default() {
-            self.mark_port(port).complete_time = Some(complete_time);
+            // An upgrade has imported the flows of every other port, and they have marked it again.
+            if incomplete_ports.as_ref().is_none_or(|it| it.contains(&port)) {
+                self.mark_port(port).complete_time = Some(complete_time);
+            }
         }
     }
 }
@@ -127,6 +133,27 @@ impl FlowRecords {
     pub fn set_gateway(&self, name: String, marks: Option<Box<dyn PortMarks>>) {
         self.owner_changes.write().gateway_name = name;
         self.reports.lock().marks = marks;
+    }
+
+    /// Returns the ports with unreported clients that a successor may not find in the flow tables,
+    /// or `None` if this process has yet to read the marks of its own predecessor.
+    pub fn list_incomplete_ports(&self) -> Option<BTreeSet<u16>> {
+        let reports = self.reports.lock();
+        reports.complete_time?;
+        let ports = reports.ports.iter().filter(|(_, it)| {
+            it.has_new_drop.contains(&true) || it.renewal_time.max(it.complete_time).is_some()
+        });
+        // A summary has only the fingerprint of an ended flow.
+        let ended_ports = (reports.queues.iter().flatten())
+            .chain(reports.pending.iter().flat_map(|it| &it.flows))
+            .filter(|(_, status)| *status == FlowStatus::Ended)
+            .map(|(binding, _)| binding.public_address.port());
+        Some(ports.map(|(&port, _)| port).chain(ended_ports).collect())
+    }
+
+    /// Takes a predecessor's [`Self::list_incomplete_ports`]. Call it before the first map is applied.
+    pub fn inherit_incomplete_ports(&self, ports: Option<BTreeSet<u16>>) {
+        self.reports.lock().inherited_incomplete_ports = ports;
     }
 
     /// Returns the report to send, which is the same until [`Self::confirm_report`]. All workers have applied
@@ -260,4 +287,46 @@ impl FlowRecords {
 
 fn is_reached(required: [u64; 2], actual: [u64; 2]) -> bool {
     required[0] <= actual[0] && required[1] <= actual[1]
+}
+
+#[cfg(test)]
+mod tests {
+    use splice_proto::id::ServiceId;
+
+    use super::*;
+
+    struct InheritedMarks(Vec<u16>);
+
+    impl PortMarks for InheritedMarks {
+        fn set_mark(&mut self, _: u16, _: bool) {}
+        fn read_marks(&self, _: Incarnation, _: MapVersion) -> Option<Vec<u16>> {
+            Some(self.0.clone())
+        }
+        fn set_owner(&mut self, _: Incarnation, _: MapVersion, _: &BTreeSet<u16>) {}
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any start time will do")]
+    fn upgrade_quarantines_only_ports_whose_clients_the_flow_tables_may_lack() {
+        let now = Instant::now();
+        let start_process = |marked_ports, incomplete_ports| {
+            let records = FlowRecords::default();
+            records.set_gateway("gateway".into(), Some(Box::new(InheritedMarks(marked_ports))));
+            records.inherit_incomplete_ports(incomplete_ports);
+            assert_eq!(records.list_incomplete_ports(), None);
+            let (previous, complete_time) = (Some(Incarnation(1)), now + Duration::from_secs(60));
+            records.reports.lock().inherit_marks(previous, MapVersion(0), complete_time, now);
+            records
+        };
+        // A crash has left a mark on port 1.
+        let predecessor = start_process(vec![1], None);
+        for (port, status) in [(2, FlowStatus::Ended), (3, FlowStatus::Unconfirmed)] {
+            let [client_address, public_address] = [([192, 0, 2, 1], port).into(); 2];
+            let binding = FlowBinding { client_address, public_address, service_id: ServiceId(1) };
+            predecessor.queue_change(binding, status, true);
+        }
+        let successor = start_process(vec![1, 2, 3], predecessor.list_incomplete_ports());
+        let reports = successor.reports.lock();
+        assert_eq!([1, 2, 3].map(|port| reports.is_complete(port, now)), [false, false, true]);
+    }
 }

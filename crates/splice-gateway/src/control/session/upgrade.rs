@@ -1,6 +1,6 @@
 //! Passes the registration and the map from one process to the next.
 
-use std::time::Instant;
+use std::{collections::BTreeSet, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ struct OfferExtensions {
     /// QUIC connection IDs that do not name their process, each with the index of that process.
     #[serde(default)]
     inherited_ids: Vec<(Vec<u8>, u8)>,
+    /// See [`splice_gateway_core::FlowRecords::list_incomplete_ports`].
+    #[serde(default)]
+    incomplete_udp_ports: Option<BTreeSet<u16>>,
 }
 
 impl Session {
@@ -41,6 +44,7 @@ impl Session {
         let extensions = serde_json::to_string(&OfferExtensions {
             ticket_keys: self.ticketer.export_keys(),
             inherited_ids,
+            incomplete_udp_ports: self.data_path.directory.flow_records.list_incomplete_ports(),
         })?;
         let snapshot_json = format!("{},{}", &view[..view.len() - 1], &extensions[1..]);
         let age = self.last_event_time.get().elapsed();
@@ -57,6 +61,8 @@ impl Session {
         let extensions: OfferExtensions = serde_json::from_str(&map.snapshot_json)?;
         self.ticketer.import_keys(&extensions.ticket_keys);
         self.data_path.quic.relocations.import_inherited_ids(&extensions.inherited_ids);
+        let records = &self.data_path.directory.flow_records;
+        records.inherit_incomplete_ports(extensions.incomplete_udp_ports);
         self.apply_group(view.group.as_ref().context("the map has no group")?, incarnation)?;
         self.apply_delta(view, map.version, incarnation);
         // Each inherited tunnel has applied this version.
