@@ -13,7 +13,14 @@ from typing import Any
 import pytest
 
 from cluster import Cluster, run_dev_cluster, wait_until
-from forwarded_server import NO_NAMESPACES, SYSTEM_PYTHON, find_server_pid, run_unprivileged_cluster
+from forwarded_server import (
+    NO_NAMESPACES,
+    SYSTEM_PYTHON,
+    EvaluatingClient,
+    build_evaluating_command,
+    find_server_pid,
+    run_unprivileged_cluster,
+)
 from lab import Lab
 from sidecar_commands import wrap_in_sidecar
 from udp_clients import TIMEOUT_S, Player, run_players
@@ -159,6 +166,23 @@ def test_no_datagram_is_dropped_while_many_players_wait(cluster: Cluster) -> Non
             wait_until(lambda: evaluate(reader, "len(sizes)") == len(players), "all datagrams")
 
 
+def test_unread_udp_socket_stalls_no_tcp_client(cluster: Cluster) -> None:
+    port, ip = cluster.allocate_port(), cluster.gateways[0].public_ip
+    startup = (
+        "udp = socket.socket(type=socket.SOCK_DGRAM); "
+        "udp.bind(('0.0.0.0', int(os.environ['PORT'])))"
+    )
+    urls = [f"--listen={scheme}://0.0.0.0:{port}" for scheme in ("tcp", "udp")]
+    command = build_evaluating_command(startup=startup)
+    cluster.run_command("service", "create", "lobby", *urls, "--", *command)
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(EvaluatingClient((ip, port)))
+        for _ in range(400):
+            stack.enter_context(Player(ip, port)).socket.send(bytes(16_000))
+            assert client.evaluate("1") == 1
+        assert client.evaluate("len(udp.recv(65536))") == 16_000
+
+
 def test_unread_socket_of_one_player_stalls_no_other(cluster: Cluster) -> None:
     startup = "server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1); sockets = []"
     address = create_server(cluster, "unread", build_command(startup=startup))[0]
@@ -197,6 +221,9 @@ def test_ipv6_player_keeps_its_address_in_a_move(lab: Lab, server_ip: str, prefi
     lab.run_command("service", "create", "game", url, "--", *build_command(server_ip))
     with lab.enter_namespace(lab.gateways[0].name):
         subprocess.run(["ip", "address", "add", "2001:db8::7", "dev", "lo", "nodad"], check=True)
+        # The kernel adds the address's route later, and drops datagrams until then.
+        command = ["ip", "-6", "route", "show", "table", "local", "2001:db8::7"]
+        wait_until(lambda: subprocess.check_output(command), "the local route")
         player = Player("2001:db8::7", PORT)
     with player:
         address = evaluate(player, "client")

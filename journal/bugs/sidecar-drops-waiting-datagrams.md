@@ -6,8 +6,10 @@ Found by an independent tester, a model.
 
 **Cause.** At its limit of 8 MiB, the queue neither kept a datagram nor paused its flow.
 
-**Fix.** It keeps the datagram, and pauses all input until the queue is half empty. The SDK and the gateways keep the rest, and the gateways count what they drop.
+**Fix.** The queue has one datagram for each flow, and its limit is now 64 MiB of estimated kernel memory: about 17,000 flows with 1,200-byte datagrams. Beyond that it drops datagrams, and logs their number.
+While the server reads nothing, a long queue is polled less often.
 
-**Cost.** The server's TCP clients wait too while the queue is full. Pausing each flow instead would resume them in the order of a hash table, and starve the last.
+**A wrong first fix.** It paused all input at 8 MiB. The tester's server did not read its UDP socket for a while, and its TCP clients then waited for ever, also after a move.
+A timeout for that pause was rejected: it still delays TCP clients, and loses datagrams in every longer stall.
 
-**Test.** `test_no_datagram_is_dropped_while_many_players_wait`.
+**Test.** `test_no_datagram_is_dropped_while_many_players_wait` and `test_unread_udp_socket_stalls_no_tcp_client`.

@@ -34,8 +34,11 @@ use crate::{
 /// Nothing reports that the server has read its socket.
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_TURN_REPLY_COUNT: usize = 1024;
-/// A flow is paused after one waiting datagram, so only very many flows reach this. It pauses all input.
-const MAX_WAITING_BYTES: usize = 8 << 20;
+/// A poll that delivers nothing delays the next by one more interval for this many waiting datagrams.
+const POLL_STEP_DATAGRAM_COUNT: usize = 1024;
+/// A flow is paused after one waiting datagram, so only very many flows reach this. Further
+/// datagrams are dropped, because a pause of all input would stop the TCP clients too.
+const MAX_WAITING_BYTES: usize = 64 << 20;
 
 pub(in crate::forward) struct NamespaceFlows {
     state: RelayState,
@@ -49,7 +52,8 @@ pub(in crate::forward) struct NamespaceFlows {
     spaces: HashMap<Option<SocketAddr>, Space>,
     /// The keys of `spaces` for which a datagram waits.
     blocked_keys: HashSet<Option<SocketAddr>>,
-    is_input_paused: bool,
+    /// The datagrams that exceeded [`MAX_WAITING_BYTES`].
+    dropped_count: u64,
     /// The server is frozen, or about to be.
     is_suspended: bool,
     buffer: Vec<u8>,
@@ -94,7 +98,7 @@ impl NamespaceFlows {
             server_sockets: Vec::new(),
             spaces: HashMap::new(),
             blocked_keys: HashSet::new(),
-            is_input_paused: false,
+            dropped_count: 0,
             is_suspended: !context.is_active(),
             buffer: Vec::new(),
         })
@@ -121,16 +125,22 @@ impl NamespaceFlows {
         if !self.is_suspended && self.reserve_space(flow, size, true) {
             return self.injector.inject_datagram(flow, data, Verdict::Deliver);
         }
+        if self.state.waiting_bytes >= MAX_WAITING_BYTES {
+            self.dropped_count += 1;
+            if self.dropped_count.is_power_of_two() {
+                tracing::warn!(
+                    self.dropped_count,
+                    "dropping datagrams, because the server does not read its UDP socket"
+                );
+            }
+            return;
+        }
         if self.state.waiting_datagrams.is_empty() && !self.is_suspended {
             context.set_timer(FIRST_UDP_KEY.into(), SPACE_POLL_INTERVAL);
         }
         self.state.waiting_bytes += size;
         self.state.waiting_datagrams.push_back((id, flow, data.to_vec().into()));
         context.set_client_paused(id.into(), true);
-        if self.state.waiting_bytes >= MAX_WAITING_BYTES {
-            self.is_input_paused = true;
-            context.set_input_paused(true);
-        }
     }
 
     /// Passes on the server's replies, and the waiting datagrams for which it has space.
@@ -141,6 +151,7 @@ impl NamespaceFlows {
         }
         self.blocked_keys.clear();
         let mut datagrams = std::mem::take(&mut self.state.waiting_datagrams);
+        let previous_count = datagrams.len();
         if !datagrams.is_empty() {
             // No query may follow a blocked datagram, or a later one could overtake it.
             self.query_sockets();
@@ -156,12 +167,11 @@ impl NamespaceFlows {
             !has_space
         });
         self.state.waiting_datagrams = datagrams;
-        if self.is_input_paused && self.state.waiting_bytes <= MAX_WAITING_BYTES / 2 {
-            self.is_input_paused = false;
-            context.set_input_paused(false);
-        }
         if has_more_replies || !self.state.waiting_datagrams.is_empty() {
-            let delay = if has_more_replies { Duration::ZERO } else { SPACE_POLL_INTERVAL };
+            let is_stalled = self.state.waiting_datagrams.len() == previous_count;
+            let step_count = if is_stalled { previous_count / POLL_STEP_DATAGRAM_COUNT } else { 0 };
+            let interval = SPACE_POLL_INTERVAL * (1 + step_count as u32);
+            let delay = if has_more_replies { Duration::ZERO } else { interval };
             context.set_timer(FIRST_UDP_KEY.into(), delay);
         }
     }
