@@ -19,6 +19,17 @@ from outbound_support import Destination, create_server, move_service
 OPEN_UDP_SOCKET = (
     "udp = socket.socket(type=socket.SOCK_DGRAM); udp.settimeout(60); udp.bind(('0.0.0.0', 7777))"
 )
+DAEMONIZE = "if os.fork(): time.sleep(9999)\nif os.fork(): os._exit(0)\nos.setsid()"
+EXIT_MAIN_THREAD = """
+def accept_clients():
+    while open("/proc/self/stat").read().split()[2] != "Z":
+        time.sleep(0.01)
+    listener = socket.create_server((sys.argv[1], int(os.environ["PORT"])))
+    while True:
+        threading.Thread(target=serve_client, args=[listener.accept()[0]]).start()
+threading.Thread(target=accept_clients).start()
+ctypes.CDLL(None).pthread_exit(0)
+"""
 
 
 @pytest.fixture(scope="module")
@@ -145,6 +156,8 @@ def test_exposed_port_moves_despite_a_client_but_not_onto_another_program(lab: L
         ("127.0.0.1", "", "192.0.0.2"),
         ("127.0.0.9", "ctypes.CDLL(None).prctl(4, 0)", "192.0.0.2"),
         ("::1", "", "fd73:706c:6963::2"),
+        pytest.param("127.0.0.1", DAEMONIZE, "192.0.0.2", id="daemon"),
+        pytest.param("127.0.0.1", EXIT_MAIN_THREAD, "192.0.0.2", id="exited-main-thread"),
     ],
 )
 def test_remote_client_of_a_listener_on_loopback_is_not_on_loopback(

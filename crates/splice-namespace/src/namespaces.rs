@@ -53,6 +53,7 @@ pub struct SocketFactory {
     spawner: Arc<Mutex<SpawnerClient>>,
     unused_sockets: Arc<Mutex<HashMap<SocketKind, Vec<OwnedFd>>>>,
     has_ipv6: bool,
+    init_pid: i32,
 }
 
 /// A process of [`Namespaces::spawn_process`]. Its parent is the spawner, so a `wait` in the caller
@@ -86,12 +87,8 @@ impl Namespaces {
             reap_init(&init_pidfd);
         })?;
         let (spawner, unused_sockets) = (Arc::new(client.into()), Arc::default());
-        Ok(Self {
-            offer,
-            init_pidfd,
-            private_namespace,
-            sockets: SocketFactory { spawner, unused_sockets, has_ipv6 },
-        })
+        let sockets = SocketFactory { spawner, unused_sockets, has_ipv6, init_pid: offer.init_pid };
+        Ok(Self { offer, init_pidfd, private_namespace, sockets })
     }
 
     /// Returns the pid of init outside the namespaces.
@@ -172,6 +169,11 @@ impl Drop for Namespaces {
 }
 
 impl SocketFactory {
+    /// Returns [`Namespaces::init_pid`].
+    pub fn init_pid(&self) -> i32 {
+        self.init_pid
+    }
+
     pub fn has_ipv6(&self) -> bool {
         self.has_ipv6
     }

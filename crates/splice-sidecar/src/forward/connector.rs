@@ -202,7 +202,7 @@ pub(crate) fn open_namespace_socket(
     bind_source(&socket, source)?;
     let destination = match client {
         Client::Local(_) => destination,
-        Client::Remote(_) => avoid_loopback(&socket, destination, listeners)?,
+        Client::Remote(_) => avoid_loopback(sockets, &socket, destination, listeners)?,
     };
     Ok((socket, destination))
 }

@@ -10,12 +10,12 @@ use std::{
 };
 
 use anyhow::Result;
-use procfs::process::{FDTarget, Process};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use procfs::process::FDTarget;
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use splice_outbound::read_keepalive;
 use splice_proto::outbound::{Flow, Keepalive, SocketKey};
 
-use crate::network::{Network, loopback::list_descendants, socket_table::SocketTable};
+use crate::network::{Network, loopback::open_child_processes, socket_table::SocketTable};
 
 /// A connection's options are first read after one to two of these.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,10 +58,8 @@ fn send_changed_options(
     let find_key = |(flow, inode)| Some((inode, *keys.get(&flow)?));
     let inodes = SocketTable::open(Some(sockets))?.list_connections()?;
     let keys: HashMap<_, _> = inodes.into_iter().filter_map(find_key).collect();
-    for process in list_descendants(&Process::myself()?) {
-        let pidfd =
-            Pid::from_raw(process.pid).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
-        let (Some(pidfd), Ok(descriptors)) = (pidfd, process.fd()) else { continue };
+    for (process, pidfd) in open_child_processes(sockets) {
+        let Ok(descriptors) = process.fd() else { continue };
         for descriptor in descriptors.flatten() {
             let FDTarget::Socket(inode) = descriptor.target else { continue };
             let Some(&key) = keys.get(&inode) else { continue };
