@@ -18,3 +18,5 @@ still blocks a rollout after 50 ms, the adapter runs a full collection, and agai
 - `deref` keeps its object alive until the end of the task, so the collection runs in a task of its own.
 
 The cost is that collection, which stalls a large heap. It was not measured. Work that stays reachable but never ends refuses the rollout by name.
+
+The pause at first had one collection, after 50 ms. A listener of 200 ms still held its callback then, so one busy client failed every rollout. The pause now collects every 50 ms, but only while no listener runs.

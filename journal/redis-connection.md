@@ -17,3 +17,10 @@ A test runs seeded commands against redis-py and against the replacement, and co
 differences in the first version, which reading had missed: see [the order of replies](bugs/redis-replies-overtake-messages.md).
 
 Read timeouts of the pool are still not applied to a subscription, as in 0.5.0.
+
+## What a second tester found in this design
+
+- A reset removes a reader's topics, and only readers with a topic were woken after a pause or a startup. The listener then stayed silent for good. All readers are woken now. Waking alone was wrong too: a standby then repeated about 50 messages that the holder had handled, so a reset also clears those.
+- Unread messages of a former channel refused every rollout while their endpoint lived. They no longer do while that endpoint waits for its client.
+- A new program with a second Redis and the same channel got the marker on the wrong one. The source's own address now comes first.
+- Open: `subscribe` does not wait for its confirmation, as in redis-py. Two outbound connections have separate paths, so a `publish` right after it missed that subscription in 23 to 66 of 100 tries, and in none under uvicorn. Release 0.5.0 waited, but that wait kept other programs' listeners from starting.

@@ -433,18 +433,18 @@ def test_state_keeps_the_attributes_of_a_newer_program(state_class: type) -> Non
 @pytest.mark.parametrize("is_fixed", [False, True])
 def test_restarted_endpoint_keeps_the_negotiated_subprotocol(is_fixed: bool) -> None:
     async def send_subprotocol(websocket: WebSocket) -> None:
-        offered = ["json.v2"] if is_fixed else websocket.scope["subprotocols"]
-        subprotocol = offered[-1] if asgi.is_recovered(websocket) else "text.v1"
-        await websocket.accept(subprotocol)
+        subprotocol, token = websocket.headers["sec-websocket-protocol"].split(", ")
+        is_changed = is_fixed and asgi.is_recovered(websocket)
+        await websocket.accept("json.v2" if is_changed else subprotocol)
         async for _ in websocket.iter_text():
-            await websocket.send_text(subprotocol)
+            await websocket.send_text(f"{subprotocol} {token}")
 
     with serve_endpoint(send_subprotocol) as tester, contextlib.ExitStack() as stack:
         if is_fixed:
             stack.enter_context(pytest.raises(MoveError, match="ends if it restarts"))
-        client = tester.connect_websocket(headers={"Sec-WebSocket-Protocol": "text.v1, json.v2"})
+        client = tester.connect_websocket(headers={"Sec-WebSocket-Protocol": "text.v1, token"})
         tester.send_message(client, "which")
-        assert client.messages == ["text.v1"]
+        assert client.messages == ["text.v1 token"]
 
 
 def test_reference_to_the_state_stays_a_reference() -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import http.client
+import subprocess
 from pathlib import Path
 
 from websockets.sync.client import ClientConnection, connect
@@ -72,3 +73,24 @@ asgi.run(Starlette())
     wait_until(lambda: not is_process_running(pid), "the holder to exit")
     assert (tmp_path / "plain").read_text() == "event exit"
     assert gzip.decompress((tmp_path / "compressed").read_bytes()) == b"event exit"
+
+
+def test_exit_does_not_wait_for_a_thread_that_reads(tmp_path: Path) -> None:
+    (tmp_path / "app.py").write_text(
+        """
+import io, threading
+from splice_sdk.asgi._exit import exit_without_unwinding
+is_reading = threading.Event()
+class BlockedInput(io.RawIOBase):
+    def readable(self):
+        return True
+    def readinto(self, buffer):
+        is_reading.set()
+        threading.Event().wait()
+threading.Thread(target=io.BufferedReader(BlockedInput()).readline, daemon=True).start()
+is_reading.wait()
+exit_without_unwinding(3)
+"""
+    )
+    command = build_python_command(tmp_path / "app.py")
+    assert subprocess.run(command, timeout=TIMEOUT_S).returncode == 3

@@ -14,6 +14,7 @@ from starlette.applications import Starlette
 from differential.driver import run_redis
 from splice_sdk import Context, asgi
 from splice_sdk._frames import Event
+from splice_sdk._owner import Owner
 from splice_sdk.redis import hand_over_subscriptions
 from splice_sdk.testing._instance import LocalInstance
 from test_python_handover import TIMEOUT_S, Echo
@@ -214,3 +215,72 @@ def test_messages_wait_for_the_abort_hook(url: str) -> None:
 
     run_scenario(abort_move, create_service)
     assert events == ["abort", "message"]
+
+
+async def reset_subscriptions(url: str, pubsub: Any) -> None:
+    async with redis.from_url(url) as client:
+        await client.ping()  # Redis has written the earlier messages by now.
+        await client.client_kill_filter(_type="pubsub")
+    while not pubsub.connection._inbox.error:
+        await asyncio.sleep(0.01)
+
+
+def test_abort_wakes_a_reader_whose_connection_was_reset_in_the_pause(url: str) -> None:
+    async def reset_in_pause(source: LocalInstance) -> object:
+        pubsub = await subscribe_channel(url, "paused")
+        await source.copy_parts()
+        await source.request_answer(Event.FREEZE, {})
+        reader = asyncio.create_task(pubsub.get_message(timeout=None))
+        await publish_message(url, "paused", "withheld")
+        await reset_subscriptions(url, pubsub)
+        await source.send_event(Event.RESUME, 0, b"")
+        return (await reader)["data"]
+
+    assert run_scenario(reset_in_pause) == b"withheld"
+
+
+def test_reset_of_a_standby_follows_no_message_of_the_holder(url: str) -> None:
+    async def reset_standby(_: LocalInstance) -> object:
+        await create_instance()
+        pubsub = await subscribe_channel(url, "standby")
+        await publish_message(url, "standby", "handled by the holder")
+        await reset_subscriptions(url, pubsub)
+        with pytest.raises(redis.ConnectionError):
+            await pubsub.connection.read_response(timeout=0)
+        return None
+
+    run_scenario(reset_standby)
+
+
+def test_new_program_may_add_a_broker_with_the_same_channel(url: str) -> None:
+    async def add_broker(source: LocalInstance) -> object:
+        old_pubsub = await subscribe_channel(url, "mirrored")
+        target = await create_instance()
+        pubsubs = [await subscribe_channel(it, "mirrored") for it in (other_url, url)]
+        await send_parts(target, await source.copy_parts())
+        await finish_move(source, target)
+        await target.activate_service(2)
+        await publish_message(url, "mirrored", "new")
+        await old_pubsub.aclose()
+        return await read_message(pubsubs[1])
+
+    with run_redis() as other_url:
+        assert run_scenario(add_broker) == b"new"
+
+
+@pytest.mark.parametrize("is_awaiting_client", [False, True])
+def test_unread_messages_of_a_former_channel_block_only_while_their_task_may_read(
+    url: str, is_awaiting_client: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Owner, "is_awaiting_client", lambda *_: is_awaiting_client)
+
+    async def leave_channel(_: LocalInstance) -> object:
+        pubsub = await subscribe_channel(url, "lobby")
+        await publish_message(url, "lobby", "unread")
+        await pubsub.unsubscribe("lobby")
+        reader = pubsub.connection._inbox
+        while reader.owners:
+            await asyncio.sleep(0.01)
+        return reader.find_blocker() is None
+
+    assert run_scenario(leave_channel) == is_awaiting_client

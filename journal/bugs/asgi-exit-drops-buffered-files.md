@@ -11,3 +11,5 @@
 **Cost.** One scan of the heap at the exit. Threads are still not joined.
 
 **Test.** `test_exit_flushes_open_files_and_runs_exit_functions`.
+
+**The first fix was wrong.** It also closed readers, and so waited for a daemon thread that was blocked in one. Only writers are closed now. `test_exit_does_not_wait_for_a_thread_that_reads` shows that.

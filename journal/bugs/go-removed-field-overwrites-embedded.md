@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestRemovedFieldDoesNotReachAnEmbeddedStruct`.
+
+**The first fix was wrong.** It skipped a promoted field whenever the input had the embedded struct, so a field that had moved into that struct became zero. Now it is skipped only if the input's struct has it too. `TestFieldMovesIntoAnExistingEmbeddedStruct` shows that.

@@ -6,10 +6,10 @@
 
 **Cause.** Copies were merged only inside the decoded values, which the instances no longer used.
 
-**Fix.** `restore` runs again for each part in which the merge has changed a reference.
+**Fix.** A part names the objects that an earlier part has brought, and the target substitutes those before it calls `restore`. The snapshot's merge remains for a source of 0.5.0, and for a part that refers to `state` itself. `restore` runs again for each part that this merge changes.
 
-**Rejected or failed.** Ids that are resolved while a part is decoded would save the second call, but an object becomes shared only when its second part is sent, so the first would have to be sent again anyway.
+**The first fix was wrong.** It had only that second call, on the guess that an object's first part would otherwise have to be sent again. It need not, because its copy is the one that stays. A second tester's 2,000 parts shared one settings object, and their 1 ms hooks then ran inside the pause and failed every rollout.
 
-**Cost.** Those calls are inside the pause.
+**Cost.** The pause checks the views of shared buffers. 400,000 small `Buffer`s in parts raise it from 0.01 s to 0.37 s.
 
-**Test.** A case in `moved-values.test.ts`.
+**Test.** Two cases in `moved-values.test.ts`.

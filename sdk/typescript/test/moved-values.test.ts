@@ -114,6 +114,19 @@ testPrograms(WS_PRELUDE, {
     messages: ["get", "get"],
     expected: ["true"],
   },
+  "parts that share an object are restored once, before the pause": {
+    source: `
+      const settings = { start: new Date(5) }, restoreCounts = { a: 0, b: 0 };
+      const rooms = new Map(["a", "b"].map((name) => [name, { settings }]));
+      const restore = (name, room) => rooms.set(name, room) && restoreCounts[name]++;
+      const parts = new Parts({ list: () => rooms.keys(), snapshot: (name) => rooms.get(name), restore });
+      wss.on("connection", (socket) => socket.on("message", () => {
+        socket.send(String(rooms.get("a").settings === rooms.get("b").settings && restoreCounts.a < 2 && restoreCounts.b < 2));
+      }));
+      await serve({ parts });`,
+    messages: ["get", "get"],
+    expected: ["true"],
+  },
   "frozen and sealed objects keep their references": buildCase(
     `state.rules = Object.freeze({ game: state });
     socket.limits = Object.seal([1]);

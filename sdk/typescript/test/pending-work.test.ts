@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { on, once } from "node:events";
 import { createServer, type Server } from "node:http";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ServiceTester } from "splice-sdk/testing";
@@ -15,6 +15,8 @@ import {
   type WebSocketOptions,
 } from "splice-sdk/ws";
 import { type WebSocket, WebSocketServer } from "ws";
+import { MoveGate } from "../src/adapters/work/move-gate.js";
+import { PendingWork } from "../src/adapters/work/pending-work.js";
 
 type Member = WebSocket & { value?: unknown };
 
@@ -124,6 +126,24 @@ for (const isDeclined of [false, true]) {
     assert.match(`${tester.refusals}`, isDeclined ? /subprotocol "text.v1"/ : /^$/);
   });
 }
+
+test("a replay offers the token beside the subprotocol", async () => {
+  const tester = await startTester((sockets, server) => {
+    let user = "";
+    sockets.options.handleProtocols = ([protocol, token]) => {
+      user = token;
+      return protocol;
+    };
+    server.on("upgrade", (request, connection, head) =>
+      sockets.handleUpgrade(request, connection, head, (socket) =>
+        socket.on("message", () => socket.send(`${user}`)),
+      ),
+    );
+  }, true);
+  const client = await tester.connectWebSocket("/", { "sec-websocket-protocol": "bearer, alice" });
+  await tester.sendMessage(client, "");
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["alice"], []]);
+});
 
 test("the application's upgrade listener runs again, and knows a recovered request", async () => {
   let loginCount = 0;
@@ -248,6 +268,43 @@ test("a new program's initial timer runs once, beside the old program's", async 
   await tester.sendMessage(client, "");
   await tester.advanceTime(60_000);
   assert.deepEqual([client.takeMessages(), tester.refusals], [["round", "idle"], []]);
+});
+
+test("a timer that the new program loads again at its start runs once", async () => {
+  let isInDatabase = false;
+  const tester = await startTester((sockets) => {
+    const timers = new Timers({
+      closeAuction: () => sockets.clients.forEach((it) => void it.send("closed")),
+    });
+    if (isInDatabase) timers.set("closeAuction", 1000);
+    sockets.on("connection", (it) => it.on("message", () => timers.set("closeAuction", 1000)));
+    return { timers };
+  });
+  const client = await sendMessages(tester, "");
+  isInDatabase = true;
+  await tester.moveService();
+  await tester.advanceTime(60_000);
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["closed"], []]);
+});
+
+test("the pause collects again for a callback that was still held at its first collection", async () => {
+  const work = new PendingWork();
+  const gate = new MoveGate(work, 60_000, true);
+  const callbacks = [work.startOperation(work.serviceOwner, "a callback", "callback")];
+  let collectionCount = 0;
+  const collectAbandoned = work.collectAbandoned.bind(work);
+  work.collectAbandoned = () => {
+    collectAbandoned();
+    collectionCount++;
+    callbacks.pop();
+  };
+  // The clock advances only with the polls, so that load cannot reach the interval of the drain.
+  let nowMs = performance.now();
+  const clock = mock.method(performance, "now", () => nowMs);
+  gate.startPause();
+  for (let pollCount = 0; pollCount < 40 && gate.isBusy(); pollCount++, nowMs += 10) await sleep(1);
+  clock.mock.restore();
+  assert.deepEqual([work.listOperations().length, collectionCount], [0, 2]);
 });
 
 test("a send's callback waits for the client, and bufferedAmount counts what waits", async () => {

@@ -109,20 +109,12 @@ func (d *decoder) decodeValue(target reflect.Value) {
 	}
 }
 
-// decodeFields matches a promoted field only if the input lacks the embedded struct that has it.
+// decodeFields matches a promoted field only if the input's embedded struct lacks that field.
 func (d *decoder) decodeFields(target reflect.Value) {
-	count := d.readLength()
-	var names map[string]bool
 	start := d.input
-	for index := 0; index < count; index++ {
+	for count := d.readLength(); count > 0; count-- {
 		field, exists := target.Type().FieldByName(string(d.readBytes()))
-		if exists && len(field.Index) > 1 {
-			if names == nil {
-				names = listFieldNames(start, count)
-			}
-			exists = !names[target.Type().Field(field.Index[0]).Name]
-		}
-		if exists {
+		if exists && (len(field.Index) == 1 || !hasField(start, target.Type(), field.Index)) {
 			d.decodeValue(target.FieldByIndex(field.Index))
 		} else {
 			d.skipValue()
@@ -130,13 +122,17 @@ func (d *decoder) decodeFields(target reflect.Value) {
 	}
 }
 
-func listFieldNames(input []byte, count int) map[string]bool {
-	d, names := &decoder{input: input, skipped: map[int][]byte{}}, map[string]bool{}
-	for ; count > 0; count-- {
-		names[string(d.readBytes())] = true
+// hasField reports whether the fields in input may set the field of structType at indexes.
+func hasField(input []byte, structType reflect.Type, indexes []int) bool {
+	d, field := &decoder{input: input, skipped: map[int][]byte{}}, structType.Field(indexes[0])
+	for count := d.readLength(); count > 0; count-- {
+		if string(d.readBytes()) == field.Name {
+			return len(indexes) == 1 || field.Type.Kind() != reflect.Struct ||
+				d.readTag() != structTag || hasField(d.input, field.Type, indexes[1:])
+		}
 		d.skipValue()
 	}
-	return names
+	return false
 }
 
 // decodeReference also decodes a value whose first field was skipped, now that its type is known.

@@ -110,6 +110,21 @@ func TestRemovedFieldDoesNotReachAnEmbeddedStruct(t *testing.T) {
 	}
 }
 
+func TestFieldMovesIntoAnExistingEmbeddedStruct(t *testing.T) {
+	type Account struct{ ID int }
+	source := struct {
+		Account
+		Balance int
+	}{Account{1001}, 500}
+	{
+		type Account struct{ ID, Balance int }
+		var target struct{ Account }
+		if err := copyValue(t, &source, &target); err != nil || target.Account != (Account{1001, 500}) {
+			t.Fatalf("got %+v and error %v", target, err)
+		}
+	}
+}
+
 func TestRemovedFieldMayShareAPointer(t *testing.T) {
 	first := &player{Score: new(int)}
 	first.Rival = &player{Rival: first}

@@ -24,6 +24,10 @@ class Owner:
         # By task: the holds that end when it waits for a message of its client. None is any task.
         self.input_holds: dict[asyncio.Task[Any] | None, Hold] = {}
 
+    def is_awaiting_client(self, task: asyncio.Task[Any]) -> bool:
+        """Return whether `task` waits for a message of the client."""
+        return False
+
     def get_subscription_key(self) -> int:
         """Return what identifies its subscriptions in each process."""
         return self.stream

@@ -11,6 +11,7 @@ import itertools
 import json
 import pickle
 import secrets
+import weakref
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
@@ -214,6 +215,8 @@ class Subscriptions:
         # each one that a forced move abandons.
         self.handle_loss: Callable[[int], None] = lambda _: None
         self._subscribers: dict[tuple[type[Subscriber], Hashable], Subscriber] = {}
+        # Also those without a topic, which may still have messages or an error to return.
+        self.readers: weakref.WeakSet[Inbox] = weakref.WeakSet()
         self._cuts: dict[Subscriber, Cut] = {}
         self._is_cut = False
         # A reader has subscribed since the move began.
@@ -256,9 +259,8 @@ class Subscriptions:
                     inbox.replace_deliveries(())
 
     def wake_readers(self) -> None:
-        for subscriber in self._subscribers.values():
-            for inbox in subscriber.list_inboxes():
-                inbox.wake_reader()
+        for inbox in list(self.readers):
+            inbox.wake_reader()
         if self._unclaimed and not self._expiry_timer:
             loop = asyncio.get_running_loop()
             self._expiry_timer = loop.call_later(CLAIM_TIMEOUT_S, self._drop_unclaimed)
@@ -354,6 +356,8 @@ class Subscriptions:
     ) -> Subscriber:
         """A subscriber with new credentials gets the marker only if its broker is the source's."""
         if key not in self._successors:
+            if (same := self._subscribers.get(key)) and not topics.isdisjoint(same.inboxes):
+                return self._successors.setdefault(key, same)
             candidates = (
                 subscriber
                 for own_key, subscriber in self._subscribers.items()

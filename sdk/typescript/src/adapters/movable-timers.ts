@@ -17,13 +17,13 @@ type Entry = [name: string, values: unknown[]];
 export interface TimersRecord {
   nextId: number;
   entries: Map<number, Entry>;
-  /** The initial timers of this program and its predecessors. Release 0.5.0 omits it. */
-  initialIds?: Set<number>;
+  /** The handlers for which this program or a predecessor has set a timer. Release 0.5.0 omits it. */
+  usedNames?: Set<string>;
 }
 
 /** Pass it as the option `timers`. Without an adapter, it uses `setTimeout`. */
 export class Timers<Handlers extends Record<string, (...values: never[]) => unknown>> {
-  #record: TimersRecord = { nextId: 1, entries: new Map() };
+  #record: TimersRecord = { nextId: 1, entries: new Map(), usedNames: new Set() };
   /** Until the restore or the activation: how many timers each handler has had. */
   #initialCounts? = new Map<string, number>();
   #context?: Context;
@@ -52,6 +52,7 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
       this.#localTimers.set(id, { timer, deadline: performance.now() + delayMs });
     }
     this.#record.entries.set(id, [name, values]);
+    this.#record.usedNames?.add(name);
     return id;
   }
 
@@ -69,7 +70,6 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
 
   /** @internal */
   startInitialTimers(): void {
-    if (this.#initialCounts) this.#record.initialIds = new Set(this.#localTimers.keys());
     this.#initialCounts = undefined;
     for (const [id, { deadline }] of this.#localTimers) {
       this.#context?.setTimer(FIRST_APPLICATION_KEY + id, deadline - performance.now());
@@ -97,14 +97,16 @@ export class Timers<Handlers extends Record<string, (...values: never[]) => unkn
       const cause = `a timer is pending for the handler ${name}, which the target lacks`;
       if (!this.handlers[name]) throw new MoveRefusedError(cause);
     }
-    // An initial timer that no earlier program has had belongs to the new code, and so stays.
-    const { initialIds = new Set(this.#localTimers.keys()) } = record;
+    // An initial timer whose handler no earlier program has used belongs to the new code, and so stays.
+    const ownNames = this.#record.usedNames ?? [];
+    const earlierNames = new Set(record.usedNames ?? ownNames);
     for (const [id, entry] of this.#record.entries) {
-      if (initialIds.has(id)) this.#localTimers.delete(id);
+      if (earlierNames.has(entry[0])) this.#localTimers.delete(id);
       else record.entries.set(id, entry);
-      initialIds.add(id);
     }
-    this.#record = { ...record, initialIds };
+    const pendingNames = Array.from(record.entries.values(), ([name]) => name);
+    const usedNames = new Set([...earlierNames, ...ownNames, ...pendingNames]);
+    this.#record = { ...record, usedNames };
     this.#initialCounts = undefined;
   }
 

@@ -18,7 +18,12 @@ type Location = [key: number, index: number];
 /** The copies of one object: those in parts, oldest first, and that in the snapshot. */
 export type Alias = [locations: Location[], snapshotCopy?: object];
 
+/** The version of a part, and for each of its objects that an earlier part has had, where that is. */
+type PartLinks = [version: number, [index: number, Location, version: number][]];
+
 export class PartAliases {
+  /** By key, a number that identifies the latest version of each part. */
+  #versions = new Map<number, number>();
   /** By key, the containers and leaves of the latest version of each part. */
   #containers = new Map<number, object[]>();
   /** On a source. It may have the locations of outdated versions. */
@@ -30,19 +35,27 @@ export class PartAliases {
   /** The buffers that have had several of those. */
   #dividedBuffers = new Set<ArrayBufferLike>();
 
-  recordSourcePart(key: number, part: object = []): void {
+  /** Returns the part's links, as a string, which adds no object to the part. */
+  recordSourcePart(key: number, part: object = []): string {
     const containers = listObjects(part);
+    const version = (this.#versions.get(key) ?? 0) + 1;
+    const links: PartLinks[1] = [];
+    this.#versions.set(key, version);
     this.#containers.set(key, containers);
     for (let index = ROOT_INDEX; index < containers.length; index++) {
       const object = containers[index];
       const others = this.#locations.get(object)?.filter((it) => it[0] !== key) ?? [];
       this.#locations.set(object, [...others, [key, index]]);
       if (others.length > 0) this.#sharedObjects.add(object);
+      const earlier = others.at(-1);
+      if (earlier && this.#getObject(earlier) === object)
+        links.push([index, earlier, this.#versions.get(earlier[0]) ?? 0]);
       if (!isMemory(object)) continue;
       const views = (this.#views.get(getBuffer(object)) ?? new Set()).add(object);
       this.#views.set(getBuffer(object), views);
       if (views.size > 1) this.#dividedBuffers.add(getBuffer(object));
     }
+    return JSON.stringify([version, links] satisfies PartLinks);
   }
 
   listAliases(snapshot: object): Alias[] {
@@ -57,8 +70,25 @@ export class PartAliases {
     });
   }
 
-  recordTargetPart(key: number, part: object): void {
-    this.#containers.set(key, listObjects(part));
+  /** Adds the objects that an earlier part has brought to `replacements`, with their new contents. */
+  recordTargetPart(key: number, part: unknown[], replacements: Map<unknown, object>): void {
+    const objects = listObjects(part);
+    // Release 0.5.0 sends no links, so the snapshot's aliases merge its parts.
+    const [version, links]: PartLinks = part[2] ? JSON.parse(part[2] as string) : [0, []];
+    for (const [index, location, earlierVersion] of links) {
+      const isCurrent = this.#versions.get(location[0]) === earlierVersion;
+      const object = isCurrent && this.#getObject(location);
+      if (object) replacements.set(objects[index], object);
+    }
+    for (const [copy, object] of replacements as Map<object, object>) {
+      if (!isLeaf(copy)) replaceReferences([copy], replacements);
+      (isLeaf(copy) ? assignLeaf : assignContents)(object, copy);
+    }
+    this.#versions.set(key, version);
+    this.#containers.set(
+      key,
+      objects.map((it) => replacements.get(it) ?? it),
+    );
   }
 
   /**

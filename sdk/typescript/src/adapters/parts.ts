@@ -24,11 +24,14 @@ export class Parts<Value = unknown> {
   #indexes = new Map<string, number>();
   /** On a target, by key. */
   #restoredNames = new Map<number, string>();
+  /** On a source, the links of each part that is not dirty. The test kit compares its bytes. */
+  #links = new Map<string, string>();
 
   constructor(private readonly hooks: PartHooks<Value>) {}
 
   /** Records that the part `name` was changed, added or removed. */
   markDirty(name: string): void {
+    this.#links.delete(name);
     if (this.context?.state.dirtyParts) this.context.markDirty(this.#getKey(name));
   }
 
@@ -43,24 +46,26 @@ export class Parts<Value = unknown> {
     this.#names = [];
     this.#indexes.clear();
     this.#restoredNames.clear();
+    this.#links.clear();
   }
 
   /** @internal */
   snapshotPart(key: number): Buffer | undefined {
     const name = this.#names[key - FIRST_APPLICATION_KEY];
     const value = this.hooks.snapshot(name);
-    this.aliases.recordSourcePart(key);
-    if (value === undefined) return;
+    if (value === undefined) return void this.aliases.recordSourcePart(key);
     const part = [name, value];
-    const bytes = serializeValue(part, { name: `part ${name}` });
-    this.aliases.recordSourcePart(key, part);
-    return bytes;
+    const links = this.#links.get(name) ?? this.aliases.recordSourcePart(key, part);
+    this.#links.set(name, links);
+    return serializeValue([...part, links], { name: `part ${name}` });
   }
 
   /** @internal */
   restorePart(key: number, part: Buffer | undefined): unknown {
     const [name, value] = part
-      ? deserializeValue<[string, Value]>(part, (copy) => this.aliases.recordTargetPart(key, copy))
+      ? deserializeValue<[string, Value]>(part, (copy, replacements) =>
+          this.aliases.recordTargetPart(key, copy, replacements),
+        )
       : [this.#restoredNames.get(key)];
     if (name === undefined) return;
     this.#restoredNames.set(key, name);

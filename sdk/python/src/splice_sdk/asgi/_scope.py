@@ -49,16 +49,9 @@ def build_scope(scope_type: str, request: HttpRequest, state: dict[str, Any]) ->
     return scope | {"subprotocols": request["subprotocols"], "extensions": extensions}
 
 
-def narrow_subprotocols(request: HttpRequest, subprotocol: str | None) -> HttpRequest:
-    """Return the request that a restarted endpoint sees, which offers only `subprotocol`."""
-    offered = [subprotocol] if subprotocol else []
-    name = "sec-websocket-protocol"
-    headers = [it for it in request["raw_headers"] if it[0].lower() != name]
-    # Without a negotiated one, the header may carry something else, such as a token.
-    changes = (
-        {"subprotocols": offered, "raw_headers": [*headers, (name, subprotocol)]} if offered else {}
-    )
-    return cast(HttpRequest, {**request, **changes, NEGOTIATED_SUBPROTOCOL_KEY: subprotocol})
+def record_subprotocol(request: HttpRequest, subprotocol: str | None) -> HttpRequest:
+    """The offer stays whole, because clients also pass tokens in it."""
+    return cast(HttpRequest, {**request, NEGOTIATED_SUBPROTOCOL_KEY: subprotocol})
 
 
 def parse_address(address: str) -> tuple[str, int]:

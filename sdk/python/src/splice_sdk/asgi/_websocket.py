@@ -16,7 +16,7 @@ from ._scope import (
     AsgiEvent,
     ClientDisconnectedError,
     build_scope,
-    narrow_subprotocols,
+    record_subprotocol,
 )
 from ._window import REQUEST_BYTES, SendWindow
 
@@ -238,12 +238,15 @@ class WebSocket(HostedOwner):
         elif event_type == "websocket.accept":
             headers = event.get("headers") or ()
             self._context.accept_websocket(self.stream, event.get("subprotocol"), headers)
-            self.request = narrow_subprotocols(self.request, event.get("subprotocol"))
+            self.request = record_subprotocol(self.request, event.get("subprotocol"))
             self._mark_dirty()
             self.is_accepted = True
         else:
             self._refusal = self._refusal or Response(self._context, self.stream, self.window)
             await self._refusal.send_event(event)
+
+    def is_awaiting_client(self, task: asyncio.Task[Any]) -> bool:
+        return self._waiter is not None and self._receiver is task
 
     def _check_subprotocol(self, subprotocol: str | None) -> None:
         """The error ends the restarted endpoint, which refuses the rollout."""

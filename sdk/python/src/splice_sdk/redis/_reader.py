@@ -76,6 +76,8 @@ class Reader(Inbox):
         self._claim_count = 0
         self._hold = Hold(self._state, "the handling of a Redis message")
         self._task: asyncio.Task[Any] | None = None
+        self._task_owner: Owner | None = None
+        subscriptions.readers.add(self)
 
     def add_delivery(self, delivery: Delivery) -> None:
         if delivery.topic in self._arrivals:
@@ -103,6 +105,8 @@ class Reader(Inbox):
 
     def set_error(self, error: Exception) -> None:
         super().set_error(error)
+        if self._subscriptions.is_standby and not self._claim_count:
+            self.deliveries.clear()  # The holder handles these.
         self._subscriber.remove_topics(self)
         departing_readers.add(self)
         self._changed.set()
@@ -114,7 +118,7 @@ class Reader(Inbox):
         if self.error:
             return "a Redis subscription has failed, and its reader has not seen that yet"
         has_former_topic = any(it.topic not in self.owners for it in self.deliveries)
-        if has_former_topic and self._task and not self._task.done():
+        if has_former_topic and self._may_read_again():
             return "a Redis subscription has ended, and its last messages are unread"
         return None
 
@@ -162,6 +166,12 @@ class Reader(Inbox):
         self.set_error(RedisConnectionError("the PubSub's connection is closed"))
         departing_readers.discard(self)
         self._hold.release()
+
+    def _may_read_again(self) -> bool:
+        """An endpoint that has unsubscribed and returned to its client has left its messages."""
+        if not self._task or self._task.done():
+            return False
+        return not (self._task_owner and self._task_owner.is_awaiting_client(self._task))
 
     def _count_topics(self) -> int:
         return len(self.owners) - len(self._departures)
@@ -253,7 +263,8 @@ class Reader(Inbox):
     def _track_current_task(self) -> None:
         if (task := asyncio.current_task()) is not self._task and task:
             self._task, hold = task, self._hold
-            holds = owner.input_holds if (owner := OWNER.get()) else {}
+            self._task_owner = owner = OWNER.get()
+            holds = owner.input_holds if owner else {}
             holds[task] = hold
 
             def release_hold(_: object) -> None:

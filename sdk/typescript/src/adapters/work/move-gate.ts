@@ -74,12 +74,17 @@ export class MoveGate {
   #listWork(): Operation[] {
     const operations = this.work.listOperations();
     const isDue = performance.now() >= this.#collectionTime && !this.#isCollecting;
-    if (isDue && operations.some(mayBeAbandoned)) {
+    // The pause has time for few collections, and a running listener may still hold its callback.
+    const isPaused = this.#pauseDeadline !== undefined;
+    const canHelp = isPaused ? operations.every(mayBeAbandoned) : operations.some(mayBeAbandoned);
+    if (isDue && canHelp && operations.length > 0) {
       this.#isCollecting = true;
       // Listing the operations has kept them alive until the end of this task.
       setImmediate().then(() => {
         this.work.collectAbandoned();
-        this.#collectionTime = performance.now() + COLLECTION_INTERVAL_MS;
+        this.#collectionTime =
+          performance.now() +
+          (this.#pauseDeadline === undefined ? COLLECTION_INTERVAL_MS : COLLECTION_DELAY_MS);
         this.#isCollecting = false;
       });
     }

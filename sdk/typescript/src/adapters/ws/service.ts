@@ -260,10 +260,15 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       const negotiatedProtocol = this.#entries.has(connection.stream)
         ? socket._protocol
         : undefined;
+      const { handleProtocols } = server.options;
       if (negotiatedProtocol !== undefined) {
-        // A replay offers only what the client already speaks.
-        const offer = new Set(negotiatedProtocol ? [negotiatedProtocol] : []);
-        values = values.map((value) => (value instanceof Set ? offer : value));
+        // The whole offer may carry a token. A program that prefers another protocol is asked again.
+        server.options.handleProtocols = (offer, request) => {
+          const choice = handleProtocols?.(offer, request);
+          if (!handleProtocols || !negotiatedProtocol || choice === negotiatedProtocol)
+            return negotiatedProtocol;
+          return handleProtocols(new Set([negotiatedProtocol]), request);
+        };
         socket._protocol = "";
       }
       const acceptSocket = (_: unknown, request: IncomingMessage) => {
@@ -285,7 +290,11 @@ export class WebSocketService extends AdapterService<SocketProperties> {
         );
         connection.finishReplay();
       };
-      completeUpgrade(...values, acceptSocket);
+      try {
+        completeUpgrade(...values, acceptSocket);
+      } finally {
+        if (negotiatedProtocol !== undefined) server.options.handleProtocols = handleProtocols;
+      }
     });
   }
 }
