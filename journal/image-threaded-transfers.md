@@ -22,7 +22,7 @@ Only the last was built.
 
 | evidence | what it covers |
 |---|---|
-| `dup2` and `dup3` are reported. | Every replacement of a blocking socket or pipe, exactly. A running thread is interrupted, to see its call. |
+| `dup2` and `dup3` are reported. | Every replacement of a blocking socket or pipe under a sleeping thread, exactly. A running thread is only marked, because [interrupting it ended its calls](bugs/engine-interrupts-running-threads.md). |
 | A continued call keeps its file's inode. | Everything after the first interruption. |
 | A thread samples `/proc/TID/syscall` and the descriptor, and a move does so before its stop. | A `close` after the first sample of the call. The count of context switches proves that it is the same sleep. |
 | A thread is asleep in a write, but the socket's queue is empty. | A `close` before the first sample, unless the new client has stalled too. |

@@ -5,6 +5,7 @@
 //! only to such a library in a program with several processes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
@@ -43,6 +44,7 @@ pub struct StartTimeTranslator {
 }
 
 struct PendingRead {
+    pid: i32,
     ticks: u64,
     /// `None` until the `open` has returned.
     fd: Option<i64>,
@@ -113,8 +115,9 @@ impl StartTimeTranslator {
             let path = str::from_utf8(path.split(|byte| *byte == 0).next()?).ok()?;
             path.strip_prefix("/proc/")?.strip_suffix("/stat")?.parse().ok()
         };
-        let Some(ticks) = parse_pid().and_then(|pid| self.find_original(pid)) else { return false };
-        self.reads.insert(tid, PendingRead { ticks, fd: None, stop_count: 0 });
+        let Some(pid) = parse_pid() else { return false };
+        let Some(ticks) = self.find_original(pid) else { return false };
+        self.reads.insert(tid, PendingRead { pid, ticks, fd: None, stop_count: 0 });
         true
     }
 
@@ -127,9 +130,12 @@ impl StartTimeTranslator {
             _ if registers.rax == -i64::from(libc::ENOSYS) => {}
             (None, _) if registers.rax < 0 => return false,
             (None, _) => read.fd = Some(registers.rax),
+            (Some(expected), libc::SYS_close) if fd as i64 == expected => return false,
             (Some(expected), libc::SYS_read) if fd as i64 == expected => {
                 let mut content = vec![0; registers.rax.max(0) as usize];
-                if ThreadMemory(tid).read(address, &mut content).is_ok()
+                if is_stat_file(tid, expected, read.pid)
+                    && ThreadMemory(tid).read(address, &mut content).is_ok()
+                    && content.starts_with(format!("{} (", read.pid).as_bytes())
                     && let Some(content) = replace_start_time(&content, read.ticks)
                     && content.len() as u64 <= capacity
                     && ThreadMemory(tid).write(address, &content).is_ok()
@@ -143,6 +149,15 @@ impl StartTimeTranslator {
         read.stop_count += 1;
         read.stop_count < MAX_STOP_COUNT && self.reads.insert(tid, read).is_none()
     }
+}
+
+/// Returns whether `fd` of the thread `host_tid` is the `stat` file of `pid`. Any thread can have
+/// closed or replaced the descriptor since its `open`.
+fn is_stat_file(host_tid: i32, fd: i64, pid: i32) -> bool {
+    let [opened, expected] = [format!("fd/{fd}"), format!("root/proc/{pid}/stat")].map(|name| {
+        std::fs::metadata(format!("/proc/{host_tid}/{name}")).ok().map(|it| (it.dev(), it.ino()))
+    });
+    opened.is_some() && opened == expected
 }
 
 /// The value depends on the time namespace of its reader, so a process of the program reads it.
@@ -164,6 +179,8 @@ fn read_start_time(tracer: &mut Tracer, reader: &Tracee, pid: i32) -> Result<Opt
 fn replace_start_time(content: &[u8], ticks: u64) -> Option<Vec<u8>> {
     let (name, rest) = content.split_at(memchr::memrchr(b')', content)?);
     let (mut fields, text) = (Vec::from_iter(rest.split(|byte| *byte == b' ')), ticks.to_string());
-    *fields.get_mut(START_TIME_FIELD - 2)? = text.as_bytes();
+    // Without the next field, the `read` may have ended inside the start time.
+    fields.get(START_TIME_FIELD - 1)?;
+    fields[START_TIME_FIELD - 2] = text.as_bytes();
     Some([name, &fields.join(&b' ')].concat())
 }

@@ -10,6 +10,7 @@ import select
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -442,6 +443,37 @@ def write_while_children_exit() -> None:
         assert os.write(writer, content) == len(content)
         thread.join()
     is_finished.set()
+
+
+def wait_for_events_while_children_exit() -> None:
+    """The parent thread is running at each exit, so Linux gives it the `SIGCHLD`."""
+    poller, buffer = select.epoll(), ctypes.create_string_buffer(12)
+    call = Call(lambda: libc.epoll_wait(poller.fileno(), buffer, 1, 1_000_000))
+    wait_for_calls()
+    for _ in range(20):
+        pid = os.posix_spawnp("sleep", ["sleep", "1000"], os.environ)
+        os.kill(pid, signal.SIGKILL)
+        while os.waitpid(pid, os.WNOHANG)[0] == 0:
+            pass
+    poller.register(os.eventfd(1), select.EPOLLIN)
+    assert call.get_result() == 1, call.get_result()
+
+
+def write_while_descriptor_is_replaced() -> None:
+    """Linux completes each write on the pipe on which it has started."""
+    pipes, content, is_finished = [os.pipe(), os.pipe()], bytes(1 << 20), threading.Event()
+    for reader, _ in pipes:
+        subprocess.Popen(["cat"], stdin=reader, stdout=subprocess.DEVNULL)
+    fd = os.dup(pipes[0][1])
+
+    def count_short_writes() -> int:
+        return sum(os.write(fd, content) < len(content) for _ in iter(is_finished.is_set, True))
+
+    call = Call(count_short_writes)
+    for index in range(300):
+        os.dup2(pipes[index % 2][1], fd)
+    is_finished.set()
+    assert call.get_result() == 0, call.get_result()
 
 
 def sleep_under_taken_signals() -> Case:

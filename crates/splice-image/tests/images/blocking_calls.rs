@@ -52,6 +52,14 @@ pub fn writes_are_complete_while_children_exit() {
     Python::start().evaluate("write_while_children_exit()");
 }
 
+pub fn timed_wait_lasts_while_children_exit() {
+    Python::start().evaluate("wait_for_events_while_children_exit()");
+}
+
+pub fn writes_are_complete_while_their_descriptor_is_replaced() {
+    Python::start().evaluate("write_while_descriptor_is_replaced()");
+}
+
 pub fn random_bytes_are_complete_under_ignored_signals() {
     Python::start().evaluate("read_random_bytes_under_signals()");
 }
@@ -112,5 +120,20 @@ pub fn child_keeps_its_start_time() {
         let expected = python.evaluate("list(map(read_start, children))");
         python.host.move_program();
         assert_eq!(python.evaluate("list(map(read_start, children))"), expected);
+    }
+}
+
+/// The pipe gets the descriptor of a `stat` file that was not read, by `close` or by `dup2`.
+pub fn start_time_is_not_written_to_other_files() {
+    let mut python = Python::start();
+    python.evaluate("(file := open('libjava.so', 'w+b'), file.truncate(9), library := mmap.mmap(file.fileno(), 9))");
+    python.evaluate("(child := subprocess.Popen(['sleep', '1000']), pipe := os.pipe())");
+    python.evaluate("(expected := b'%d (sleep)' % child.pid + b' word' * 50)");
+    python.host.move_program();
+    for replacement in ["os.close(fd) or os.dup(pipe[0])", "os.dup2(pipe[0], fd)"] {
+        python.evaluate("os.write(pipe[1], expected)");
+        let open = "fd := os.open(f'/proc/{child.pid}/stat', os.O_RDONLY)";
+        let content = python.evaluate(&format!("({open}, os.read({replacement}, 999))[1]"));
+        assert_eq!(content, python.evaluate("expected"));
     }
 }

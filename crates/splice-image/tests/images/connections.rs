@@ -1,6 +1,6 @@
 //! The queues and the states of relayed connections.
 
-use std::{io::Write, net::Shutdown, time::Duration};
+use std::{io::Write, net::Shutdown, sync::atomic::Ordering, time::Duration};
 
 use splice_image::{ConnectionKey, DetachedConnection};
 
@@ -188,4 +188,55 @@ pub fn memfd_keeps_its_owner() {
     let expected = python.evaluate("os.fstat(fd)[4:6]");
     python.host.move_program();
     assert_eq!(python.evaluate("os.fstat(fd)[4:6]"), expected);
+}
+
+const BIND_UDP_SOCKET: &str = "(bind_member := lambda ip, port: (member := socket.socket(socket.AF_INET6 if ':' in ip else socket.AF_INET, socket.SOCK_DGRAM), member.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1), member.bind((ip, port)))[0])";
+
+/// The BPF program is `ldb [0]; ret a`. It is attached before and after the engine's own.
+pub fn own_reuseport_program_selects_the_socket() {
+    for initial_count in [1, 2] {
+        let mut python = Python::start();
+        python.evaluate(BIND_UDP_SOCKET);
+        python.evaluate(
+            "(code := ctypes.create_string_buffer(struct.pack('HBBIHBBI', 48, 0, 0, 0, 22, 0, 0, 0)))",
+        );
+        python.evaluate(&format!(
+            "(members := [bind_member('127.0.0.1', 7010) for _ in range({initial_count})])"
+        ));
+        python.evaluate("members[0].setsockopt(socket.SOL_SOCKET, 51, struct.pack('HP', 2, ctypes.addressof(code)))");
+        python.evaluate("members.extend(bind_member('127.0.0.1', 7010) for _ in range(4))");
+        python.evaluate("(client := socket.socket(type=2)).connect(('127.0.0.1', 7010))");
+        for index in 0..4 {
+            python.evaluate(&format!("client.send(bytes([{index}]))"));
+            let receiver = "members.index(select.select(members, [], [])[0][0])";
+            assert_eq!(python.evaluate(receiver), index.to_string());
+            python.evaluate(&format!("members[{index}].recv(9)"));
+        }
+    }
+}
+
+pub fn udp_groups_that_no_probe_reaches_move() {
+    let mut python = Python::start();
+    python.evaluate(BIND_UDP_SOCKET);
+    python.evaluate("(groups := [['::', '::', '::1'], ['0.0.0.0', '0.0.0.0', '127.0.0.254'], ['239.1.2.3'] * 2, ['255.255.255.255'] * 2, ['127.255.255.255'] * 2])");
+    python.evaluate(
+        "(members := [bind_member(ip, port) for port, ips in enumerate(groups, 7010) for ip in ips])",
+    );
+    for _ in 0..2 {
+        python.host.move_program();
+        assert_eq!(python.evaluate("select.select(members, [], [], 0)[0]"), "[]");
+    }
+}
+
+/// The engine creates a netlink socket for each listing, which takes time for each UDP socket.
+pub fn bind_for_each_client_does_not_list_all_udp_sockets() {
+    let mut python = Python::start();
+    python.evaluate(BIND_UDP_SOCKET);
+    python.evaluate("(members := [bind_member('0.0.0.0', 7010)])");
+    python.evaluate("any(members.append(bind_member('0.0.0.0', 7010)) or members[-1].connect(('127.0.0.1', 9000 + index)) for index in range(1000))");
+    python.evaluate(
+        "len(relays := [bind_member('0.0.0.0', 10000 + index) for index in range(1000)])",
+    );
+    let socket_count = python.host.created_socket_count.load(Ordering::Relaxed);
+    assert!(socket_count < 1000, "the engine created {socket_count} sockets for 2001 binds");
 }

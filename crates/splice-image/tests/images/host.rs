@@ -6,6 +6,7 @@ use std::{
     net::{Ipv4Addr, Shutdown, SocketAddr},
     os::fd::{AsFd, AsRawFd, OwnedFd},
     path::PathBuf,
+    sync::atomic::{AtomicUsize, Ordering},
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -122,6 +123,8 @@ pub struct Host {
     pub min_round_count: u32,
     /// Whether each move compares the frozen source with the staged target.
     pub has_oracle: bool,
+    /// The number of sockets that the engine has created in the namespace.
+    pub created_socket_count: Arc<AtomicUsize>,
     shared_paths: Vec<PathBuf>,
     program: Option<Program>,
     /// What a target has received, until its activation.
@@ -149,6 +152,7 @@ impl Host {
             mode: CopyMode::default(),
             min_round_count: 0,
             has_oracle: true,
+            created_socket_count: Arc::default(),
             shared_paths: Vec::new(),
             program: None,
             new_sockets: BTreeMap::new(),
@@ -171,6 +175,7 @@ impl Host {
 
     fn build_options(&self) -> ProgramOptions {
         let sockets = self.namespaces.sockets().clone();
+        let socket_count = self.created_socket_count.clone();
         ProgramOptions {
             init_pid: self.namespaces.init_pid(),
             working_directory: Some(SERVICE_DIRECTORY.into()),
@@ -181,6 +186,7 @@ impl Host {
                 ..Default::default()
             },
             create_socket: Arc::new(move |domain, kind, protocol| {
+                socket_count.fetch_add(1, Ordering::Relaxed);
                 Ok(sockets.create_socket(domain.into(), kind.into(), Some(protocol.into()))?.into())
             }),
         }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::diagnostics::DiagnosticsSocket;
 use super::support::list_socket_inodes;
+use super::tcp::read_addresses;
 use super::udp::DatagramSender;
 use crate::ProgramOptions;
 use crate::engine::process::{Fields, Process, list_children};
@@ -27,6 +28,8 @@ use crate::engine::sys::descriptor::{get_option, set_filter_option, set_option};
 /// A change of a group takes effect after one or two of these. In that time, a socket for a single
 /// client has been connected.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// While no group has a BPF program, an update is skipped for each this many sockets.
+const SOCKET_COUNT_PER_SKIP: usize = 256;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// `SKF_NET_OFF`: the offset of the IP header in a filter's loads.
 const IP_HEADER: u32 = -0x10_0000_i32 as u32;
@@ -40,6 +43,10 @@ pub struct UdpGroups(Mutex<State>);
 struct State {
     groups: BTreeMap<SocketAddr, Group>,
     has_updater: bool,
+    /// Whether the program has attached or detached a BPF program itself. No group has ours then.
+    has_own_selector: bool,
+    /// The number of periodic updates that may still be skipped.
+    skip_count: usize,
 }
 
 #[derive(Default)]
@@ -62,15 +69,37 @@ pub struct GroupScope {
 }
 
 impl UdpGroups {
-    /// Call it after UDP sockets with `SO_REUSEPORT` have been bound.
-    pub fn add_members(self: &Arc<Self>, scope: GroupScope) -> Result<()> {
+    /// Call it after UDP sockets with `SO_REUSEPORT` have been bound. `address` is theirs, if it is
+    /// only one socket.
+    pub fn add_members(
+        self: &Arc<Self>,
+        scope: GroupScope,
+        address: Option<SocketAddr>,
+    ) -> Result<()> {
         let mut state = self.0.lock();
+        if state.has_own_selector {
+            return Ok(());
+        }
         if !state.has_updater {
             let (groups, scope) = (Arc::downgrade(self), scope.clone());
             let builder = std::thread::Builder::new().name("image-udp".into());
             state.has_updater = builder.spawn(move || run_updater(&groups, &scope)).is_ok();
         }
+        if let Some(address) = address
+            && !state.is_starting_group(&scope, address)?
+        {
+            return Ok(());
+        }
         state.update_groups(&scope, false)
+    }
+
+    /// Leaves the selection in all groups to the program. Call it before its own attachment runs.
+    pub fn detach_selectors(&self, scope: &GroupScope) -> Result<()> {
+        let mut state = self.0.lock();
+        state.has_own_selector = true;
+        let result = if state.has_selector() { state.update_groups(scope, true) } else { Ok(()) };
+        state.groups.clear();
+        result
     }
 
     /// Returns the inodes of the sockets that share an address, in the order in which to bind them.
@@ -86,19 +115,28 @@ impl UdpGroups {
             return Ok(Vec::new());
         }
         let (state, mut order) = (self.0.lock(), Vec::new());
-        for (address, (mut members, _)) in list_addresses(options)? {
+        for (address, (mut members, _)) in list_addresses(options)?.0 {
             members.retain(|inode| sockets.contains_key(inode));
             if members.len() < 2 {
                 continue;
             }
             if state.groups.get(&address).is_some_and(|it| it.selected_count >= members.len()) {
-                let duplicates = members.iter().map(|inode| duplicate_socket(*inode));
-                let indexes =
-                    probe_order(options, address, &duplicates.collect::<Result<Vec<_>>>()?)
-                        .with_context(|| {
-                            format!("find the order of the UDP sockets on {address}")
-                        })?;
-                members = indexes.into_iter().map(|index| members[index]).collect();
+                let others = sockets
+                    .iter()
+                    .filter(|(inode, it)| it.port() == address.port() && !members.contains(inode));
+                let inodes = members.iter().chain(others.clone().map(|(inode, _)| inode));
+                let duplicates =
+                    inodes.map(|it| duplicate_socket(*it)).collect::<Result<Vec<_>>>()?;
+                let result = find_probe_address(address, &others.map(|(_, it)| it.ip()).collect())
+                    .and_then(|it| probe_order(options, it, &duplicates, members.len()));
+                // The order of the binds is also the kernel's, unless a member has been closed.
+                match result {
+                    Ok(indexes) => members = indexes.into_iter().map(|it| members[it]).collect(),
+                    Err(error) => tracing::warn!(
+                        "cannot probe the order of the UDP sockets on {address}, so flows may \
+                         change their socket: {error:#}"
+                    ),
+                }
             }
             order.extend(members);
         }
@@ -106,20 +144,50 @@ impl UdpGroups {
     }
 }
 
+/// Returns the local address of the socket `fd` of the stopped thread `host_tid`.
+pub fn read_bound_address(host_tid: i32, fd: i32) -> Result<SocketAddr> {
+    let host_pid = Fields::read(format!("/proc/{host_tid}/status"))?.parse("Tgid")?;
+    Ok(read_addresses(&Process::open(host_pid)?.duplicate_descriptor(fd)?)?.0)
+}
+
 fn run_updater(groups: &Weak<UdpGroups>, scope: &GroupScope) {
     loop {
         std::thread::sleep(UPDATE_INTERVAL);
         let Some(groups) = groups.upgrade() else { return };
-        if let Err(error) = groups.0.lock().update_groups(scope, true) {
+        let mut state = groups.0.lock();
+        if state.has_own_selector {
+            return;
+        }
+        if state.skip_count > 0 && !state.has_selector() {
+            state.skip_count -= 1;
+        } else if let Err(error) = state.update_groups(scope, true) {
             tracing::debug!("cannot update the groups of UDP sockets: {error:#}");
         }
     }
 }
 
 impl State {
+    fn has_selector(&self) -> bool {
+        self.groups.values().any(|group| group.selected_count > 0)
+    }
+
+    /// Returns whether a `bind` to `address` has enlarged a group that needs an update at once.
+    /// Unlike an update, this does not list the sockets, of which a server may have one per client.
+    fn is_starting_group(&mut self, scope: &GroupScope, address: SocketAddr) -> Result<bool> {
+        let group = self.groups.entry(SocketAddr::new(address.ip(), address.port())).or_default();
+        if group.has_had_connection {
+            return Ok(false);
+        }
+        let read_count = read_datagram_count(scope.root_host_pid)?;
+        let is_starting = group.initial_read_count == Some(read_count);
+        group.initial_read_count.get_or_insert(read_count);
+        Ok(is_starting)
+    }
+
     fn update_groups(&mut self, scope: &GroupScope, is_periodic: bool) -> Result<()> {
         let read_count = read_datagram_count(scope.root_host_pid)?;
-        let addresses = list_addresses(&scope.options)?;
+        let (addresses, socket_count) = list_addresses(&scope.options)?;
+        self.skip_count = socket_count / SOCKET_COUNT_PER_SKIP;
         self.groups.retain(|address, _| addresses.contains_key(address));
         for (address, (members, has_connection)) in addresses {
             let group = self.groups.entry(address).or_default();
@@ -132,7 +200,8 @@ impl State {
             group.has_had_connection |= has_connection;
             group.members = members;
             let count = match group.members.len() {
-                _ if group.has_had_connection => 0,
+                _ if group.has_had_connection || self.has_own_selector => 0,
+                _ if !is_unicast(address.ip()) => 0,
                 count if is_settled && (count > 1 || group.selected_count > 0) => count,
                 count => group.selected_count.min(count),
             };
@@ -154,11 +223,20 @@ impl State {
     }
 }
 
-/// Returns each address's unconnected sockets in the order of their `bind`, and whether a connected
-/// socket may be in their group.
-fn list_addresses(options: &ProgramOptions) -> Result<BTreeMap<SocketAddr, (Vec<u64>, bool)>> {
+/// Each socket on another kind of address gets every datagram.
+fn is_unicast(ip: IpAddr) -> bool {
+    let ip = ip.to_canonical();
+    !ip.is_multicast() && ip != Ipv4Addr::BROADCAST
+}
+
+/// Each address's unconnected sockets in the order of their `bind`, and whether a connected socket
+/// may be in their group.
+type MembersByAddress = BTreeMap<SocketAddr, (Vec<u64>, bool)>;
+
+/// Also returns the number of all UDP sockets.
+fn list_addresses(options: &ProgramOptions) -> Result<(MembersByAddress, usize)> {
     let sockets = DiagnosticsSocket::open(&options.create_socket)?.list_udp_sockets()?;
-    let (mut addresses, mut connected) = (BTreeMap::<_, (Vec<u64>, bool)>::new(), BTreeSet::new());
+    let (mut addresses, mut connected) = (MembersByAddress::new(), BTreeSet::new());
     for socket in sockets.iter().rev() {
         let id = &socket.socket_id;
         let address = SocketAddr::new(id.source_address, id.source_port);
@@ -171,7 +249,7 @@ fn list_addresses(options: &ProgramOptions) -> Result<BTreeMap<SocketAddr, (Vec<
     for (address, (_, has_connection)) in &mut addresses {
         *has_connection = connected.contains(&(address.is_ipv6(), address.port()));
     }
-    Ok(addresses)
+    Ok((addresses, sockets.len()))
 }
 
 /// Returns the number of datagrams that the processes in the namespace of `host_pid` have read.
@@ -223,12 +301,30 @@ fn build_selector(count: u32) -> Vec<libc::sock_filter> {
     program
 }
 
-/// Returns the indexes of `members` in the kernel's order, which a `close` changes and no interface
-/// shows. Each member drops the probes, and counts them.
+/// Returns a destination that reaches the group on `address`. Other sockets of that port have
+/// `other_ips`, and take precedence over a wildcard.
+fn find_probe_address(address: SocketAddr, other_ips: &BTreeSet<IpAddr>) -> Result<SocketAddr> {
+    let candidates = match address.ip().to_canonical() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => {
+            (1..=254).rev().map(|host| IpAddr::from([127, 0, 0, host])).collect()
+        }
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => vec![Ipv6Addr::LOCALHOST.into()],
+        _ => return Ok(address),
+    };
+    let is_free = |ip: &IpAddr| other_ips.iter().all(|other| other.to_canonical() != *ip);
+    let ip =
+        candidates.into_iter().find(is_free).context("other sockets have the loopback address")?;
+    Ok(SocketAddr::new(ip, address.port()))
+}
+
+/// Returns the indexes of the first `member_count` of `sockets` in the kernel's order, which a
+/// `close` changes and no interface shows. `sockets` are all of that port. Each drops the probes,
+/// and counts them.
 fn probe_order(
     options: &ProgramOptions,
     address: SocketAddr,
-    members: &[OwnedFd],
+    sockets: &[OwnedFd],
+    member_count: usize,
 ) -> Result<Vec<usize>> {
     let filter = [
         build_instruction(BPF_LD | BPF_H | BPF_ABS, 0, [0, 0]),
@@ -236,11 +332,11 @@ fn probe_order(
         build_instruction(BPF_RET | BPF_K, 0, [0, 0]),
         build_instruction(BPF_RET | BPF_K, u32::MAX, [0, 0]),
     ];
-    let result = (members.iter())
+    let result = (sockets.iter())
         .try_for_each(|socket| set_filter_option(socket, libc::SO_ATTACH_FILTER, &filter))
         .map_err(Into::into)
-        .and_then(|()| send_probes(options, address, members));
-    for socket in members {
+        .and_then(|()| send_probes(options, address, &sockets[..member_count]));
+    for socket in sockets {
         let _ = set_option(socket, SOL_SOCKET, libc::SO_DETACH_FILTER, &0);
     }
     result
@@ -248,15 +344,9 @@ fn probe_order(
 
 fn send_probes(
     options: &ProgramOptions,
-    mut address: SocketAddr,
+    address: SocketAddr,
     members: &[OwnedFd],
 ) -> Result<Vec<usize>> {
-    match address.ip() {
-        // No other socket is likely to have this loopback address.
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip([127, 0, 0, 254].into()),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
-        _ => {}
-    }
     let read_drop_count =
         |socket| get_option(socket, SOL_SOCKET, libc::SO_MEMINFO).map(|it: [u32; 9]| it[8]);
     let drop_counts = members.iter().map(read_drop_count).collect::<Result<Vec<_>, _>>()?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use nix::sys::ptrace;
@@ -18,7 +19,7 @@ use super::writes::{CWD, CallDecoder, WRITE_FLAGS, is_writing_call, record_writi
 use crate::engine::cpu_times::{CPU_TIME_CALLS, EarlierUsage};
 use crate::engine::descriptors::inotify::WatchedPaths;
 use crate::engine::descriptors::support::get_socket_protocol;
-use crate::engine::descriptors::udp_groups::{GroupScope, UdpGroups};
+use crate::engine::descriptors::udp_groups::{GroupScope, UdpGroups, read_bound_address};
 use crate::engine::files::WriterTracker;
 use crate::engine::identities::{IDENTITY_CALLS, IdentityTable, translate_result};
 use crate::engine::program::Launch;
@@ -34,6 +35,10 @@ use crate::engine::threads::interrupted::{
 };
 use crate::engine::threads::remainder::is_transfer_call;
 use crate::engine::tracer::Stop;
+
+/// The socket options that change the BPF program of a `SO_REUSEPORT` group.
+const SELECTOR_OPTIONS: [i32; 3] =
+    [libc::SO_ATTACH_REUSEPORT_CBPF, libc::SO_ATTACH_REUSEPORT_EBPF, libc::SO_DETACH_REUSEPORT_BPF];
 
 #[derive(Default)]
 pub struct Monitor {
@@ -94,11 +99,16 @@ impl Monitor {
         self.continue_call(tid, registers)
     }
 
-    /// Call it after UDP sockets with `SO_REUSEPORT` have been bound.
-    pub fn add_udp_group_members(&self) -> anyhow::Result<()> {
-        let Some(launch) = self.launch.get() else { return Ok(()) };
+    /// Call it after UDP sockets with `SO_REUSEPORT` have been bound. `address` is theirs, if it is
+    /// only one socket.
+    pub fn add_udp_group_members(&self, address: Option<SocketAddr>) -> anyhow::Result<()> {
+        self.get_group_scope().map_or(Ok(()), |scope| self.udp_groups.add_members(scope, address))
+    }
+
+    fn get_group_scope(&self) -> Option<GroupScope> {
+        let launch = self.launch.get()?;
         let options = launch.write_log.get_options().clone();
-        self.udp_groups.add_members(GroupScope { options, root_host_pid: launch.root.host_pid })
+        Some(GroupScope { options, root_host_pid: launch.root.host_pid })
     }
 
     fn continue_call(&self, tid: i32, registers: Registers) -> io::Result<()> {
@@ -174,6 +184,7 @@ impl Monitor {
         // The filter allows a thread's usual flags, so this `clone` is of another kind.
         if call == Some(Sysno::clone) && data.args[0] & libc::CLONE_FILES as u64 != 0 {
             self.continuations.lock().has_shared_table = true;
+            self.call_files.mark_continuation_disabled();
         }
         let open_arguments = match call {
             Some(Sysno::open) => Some((data.args[0], data.args[1] as i32)),
@@ -215,7 +226,21 @@ impl Monitor {
                     return self.replace_call(tid, &call);
                 }
             }
-            _ => self.observations.lock().record_call(tid as u32, &data),
+            _ => {
+                self.observations.lock().record_call(tid as u32, &data);
+                if self.observations.lock().has_own_filter {
+                    self.call_files.mark_continuation_disabled();
+                }
+            }
+        }
+        if call == Some(Sysno::setsockopt)
+            && data.args[1] as i32 == libc::SOL_SOCKET
+            && SELECTOR_OPTIONS.contains(&(data.args[2] as i32))
+            && self.may_join_udp_group(tid, data.args[0])
+            && let Some(scope) = self.get_group_scope()
+            && let Err(error) = self.udp_groups.detach_selectors(&scope)
+        {
+            tracing::warn!("cannot detach the BPF programs of UDP sockets: {error:#}");
         }
         if call.is_some_and(|call| is_linking_call(call) || IDENTITY_CALLS.contains(&call))
             || call == Some(Sysno::bind) && self.may_join_udp_group(tid, data.args[0])
@@ -271,7 +296,8 @@ impl Monitor {
         }
         if call == Some(Sysno::bind)
             && registers.rax == 0
-            && let Err(error) = self.add_udp_group_members()
+            && let Err(error) =
+                self.add_udp_group_members(read_bound_address(tid, arguments[0] as i32).ok())
         {
             tracing::warn!("cannot update the groups of UDP sockets: {error:#}");
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use nix::sys::ptrace;
 use nix::unistd::Pid;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::event::PollFlags;
 use rustix::fs::{FileType, OFlags, Stat};
 use rustix::io::Errno;
@@ -18,6 +18,7 @@ use rustix::net::{self, SocketType, sockopt};
 
 use super::blocked::{BlockedCall, SleepState, list_threads};
 use super::continuation::is_signal_ignored;
+use super::interrupted::is_timed_wait;
 use super::remainder::{is_input_call, is_partial_transfer};
 use crate::engine::descriptors::tcp::TcpInfo;
 use crate::engine::identities::FileIdentity;
@@ -46,8 +47,12 @@ struct State {
     /// The leaders that have had another thread, with their process's CPU time at its last sample.
     sample_times: FxHashMap<i32, Option<[i64; 2]>>,
     samples: FxHashMap<i32, Sample>,
-    /// The descriptors that `dup2` has replaced while the thread was running. Its next stop follows.
-    replaced_fds: FxHashMap<i32, RawFd>,
+    /// The descriptors that `dup2` has replaced while the thread was running, perhaps in a transfer.
+    replaced_fds: FxHashMap<i32, FxHashSet<RawFd>>,
+    /// The leaders in whose process a thread has been seen in a wait that a stop would end.
+    timed_wait_pids: FxHashSet<i32>,
+    /// Whether a stop ends each partial transfer of the program.
+    is_continuation_disabled: bool,
     is_sampler_idle: bool,
     has_ended: bool,
 }
@@ -76,7 +81,14 @@ impl CallFiles {
 
     pub fn remove_thread(&self, tid: i32) {
         self.forget_call(tid);
-        self.state.lock().sample_times.remove(&tid);
+        let mut state = self.state.lock();
+        state.sample_times.remove(&tid);
+        state.timed_wait_pids.remove(&tid);
+    }
+
+    /// Call it once the monitor no longer continues partial transfers.
+    pub fn mark_continuation_disabled(&self) {
+        self.state.lock().is_continuation_disabled = true;
     }
 
     /// Call it when `tid` is known to have left its call.
@@ -136,9 +148,17 @@ impl CallFiles {
     }
 
     fn sample_thread(&self, tid: i32) {
+        // A replacement after this point may concern a later call than the one that is read.
+        let replaced_fds = self.state.lock().replaced_fds.get(&tid).cloned();
         let Some(call) = BlockedCall::read(tid) else { return };
         let Some(fd) = call.get_descriptor() else {
-            self.state.lock().samples.remove(&tid);
+            let pid = is_timed_wait(call.number, &call.arguments).then(|| read_host_pid(tid));
+            let mut state = self.state.lock();
+            state.samples.remove(&tid);
+            state.timed_wait_pids.extend(pid.flatten());
+            if call.number >= 0 && state.replaced_fds.get(&tid) == replaced_fds.as_ref() {
+                state.replaced_fds.remove(&tid);
+            }
             return;
         };
         // The thread must be in one sleep of `call` throughout.
@@ -185,11 +205,8 @@ impl CallFiles {
                     let sample = Sample { call, switch_count, identity: None };
                     self.state.lock().samples.insert(other_tid, sample);
                 }
-                // Only a stop shows which call a running thread is in.
-                _ if ptrace::interrupt(Pid::from_raw(other_tid)).is_ok() => {
-                    self.state.lock().replaced_fds.insert(other_tid, fd);
-                }
-                _ => {}
+                // Only a stop shows which call a running thread is in, but it could end that call.
+                _ => _ = self.state.lock().replaced_fds.entry(other_tid).or_default().insert(fd),
             }
         }
     }
@@ -199,34 +216,39 @@ impl CallFiles {
     pub fn has_lost_file(&self, tid: i32, registers: &Registers) -> bool {
         let call = BlockedCall::from_registers(registers);
         let Some(fd) = call.get_descriptor() else { return false };
-        let (sample, replaced_fd) = {
+        let (sample, is_replaced) = {
             let state = self.state.lock();
             let sample = state.samples.get(&tid).filter(|it| it.call == call).copied();
-            (sample, state.replaced_fds.get(&tid).copied())
+            (sample, state.is_replaced(tid, fd))
         };
         // Otherwise the sample may be that of an earlier call with the same arguments.
         let is_same_sleep = |sample: &Sample| {
             SleepState::read(tid).is_some_and(|it| it.switch_count == sample.switch_count + 1)
         };
-        if replaced_fd == Some(fd) {
-            return true;
-        }
         if !is_partial_transfer(registers) {
             return sample.is_some_and(|it| it.identity.is_none() && is_same_sleep(&it));
         }
-        sample.is_some_and(|it| {
-            it.identity.is_none() || has_other_file(tid, fd, &it) && is_same_sleep(&it)
-        }) || has_carried_less(tid, fd, registers)
+        // The call may have started after the replacement, so that never causes `EBADF`.
+        is_replaced
+            || sample.is_some_and(|it| {
+                it.identity.is_none() || has_other_file(tid, fd, &it) && is_same_sleep(&it)
+            })
+            || has_carried_less(tid, fd, registers)
     }
 
     /// Makes the transfers in the parent of the exited `tid` stop, before it gets `SIGCHLD`.
     ///
     /// That signal wakes one thread, but any other may dequeue it. The woken thread would then
     /// return its short count without a stop.
+    ///
+    /// A running thread may be in a transfer too. But its stop ends a timed wait that it enters, and
+    /// redirects the signal to a sleeping thread. So it is left alone in a process with such waits.
     pub fn protect_parent(&self, tid: i32) {
-        if self.state.lock().sample_times.is_empty() {
+        let state = self.state.lock();
+        if state.sample_times.is_empty() || state.is_continuation_disabled {
             return;
         }
+        drop(state);
         let Ok(status) = Fields::read(format!("/proc/{tid}/status")) else { return };
         let (Ok(pid), Ok(parent_pid)) = (status.parse::<i32>("Tgid"), status.parse("PPid")) else {
             return;
@@ -235,12 +257,35 @@ impl CallFiles {
         if pid != tid || !is_threaded || !is_signal_ignored(parent_pid, libc::SIGCHLD) {
             return;
         }
-        for tid in list_threads(parent_pid) {
-            if BlockedCall::read(tid).is_none_or(|call| call.can_block_after_progress()) {
+        let calls = Vec::from_iter(list_threads(parent_pid).map(|it| (it, BlockedCall::read(it))));
+        if calls.iter().filter_map(|it| it.1).any(|it| is_timed_wait(it.number, &it.arguments)) {
+            self.state.lock().timed_wait_pids.insert(parent_pid);
+        }
+        let has_timed_waits = self.state.lock().timed_wait_pids.contains(&parent_pid);
+        for (tid, call) in calls {
+            if call.map_or(!has_timed_waits, |call| call.can_block_after_progress()) {
                 self.sample_thread(tid);
-                let _ = ptrace::interrupt(Pid::from_raw(tid));
+                if !self.state.lock().would_stop_end_call(tid, call) {
+                    let _ = ptrace::interrupt(Pid::from_raw(tid));
+                }
             }
         }
+    }
+}
+
+impl State {
+    fn is_replaced(&self, tid: i32, fd: RawFd) -> bool {
+        self.replaced_fds.get(&tid).is_some_and(|fds| fds.contains(&fd))
+    }
+
+    /// Returns whether `tid` may be in a transfer that has lost its descriptor, which Linux would
+    /// complete on the old file. `call` is `None` for a running thread.
+    fn would_stop_end_call(&self, tid: i32, call: Option<BlockedCall>) -> bool {
+        self.samples.get(&tid).is_some_and(|it| it.identity.is_none())
+            || match call.and_then(|call| call.get_descriptor()) {
+                Some(fd) => self.is_replaced(tid, fd),
+                None => self.replaced_fds.contains_key(&tid),
+            }
     }
 }
 

@@ -135,6 +135,14 @@ fn can_repeat_call(number: i64, arguments: &[u64; 6]) -> bool {
     }
 }
 
+/// Returns whether a stop or an ignored signal would end the call with `EINTR`.
+pub fn is_timed_wait(number: i64, arguments: &[u64; 6]) -> bool {
+    use Sysno::*;
+    let call = Sysno::new(number as usize);
+    matches!(call, Some(epoll_wait | epoll_pwait | epoll_pwait2 | rt_sigtimedwait | semtimedop))
+        && !can_repeat_call(number, arguments)
+}
+
 /// Returns whether `result` is that of a call which a signal or a stop has ended without progress.
 pub fn is_interruption(result: i64) -> bool {
     result == -i64::from(libc::EINTR) || (ERESTART_RESTARTBLOCK..=ERESTARTSYS).contains(&result)

@@ -88,7 +88,7 @@ impl DescriptorRestorer {
                 && socket_options.iter().any(OptionValue::is_port_reuse)
         };
         if new_ids.iter().any(has_shared_port) {
-            context.program.monitor.add_udp_group_members()?;
+            context.program.monitor.add_udp_group_members(None)?;
         }
         for id in &new_ids {
             if let Object::Udp(socket) = &self.table.descriptions[id].object {
