@@ -99,6 +99,8 @@ def wrap_command(gateway: Node, wrapper: Sequence[str]) -> list[str]:
 def run_evacuation_lab(directory: Path, *options: str) -> Iterator[EvacuationLab]:
     with run_lab(directory, "--evacuation", "--control-nodes=1", *options) as lab:
         machines = EvacuationLab(lab)
+        sockets = [Path(it.data_directory, "network-helper.sock") for it in lab.gateways]
+        wait_until(lambda: all(path.exists() for path in sockets), "the network helpers")
         try:
             yield machines
         finally:

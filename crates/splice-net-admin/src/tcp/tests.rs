@@ -67,6 +67,10 @@ impl Network {
     /// Returns the client's socket and the server's.
     fn connect_client(&self, server_ip: &str) -> (TcpStream, Socket) {
         let listener = TcpListener::bind((server_ip.parse::<IpAddr>().unwrap(), 0)).unwrap();
+        self.connect_to_listener(&listener)
+    }
+
+    fn connect_to_listener(&self, listener: &TcpListener) -> (TcpStream, Socket) {
         let connect = || {
             setns(self.client_namespace.as_fd(), CloneFlags::CLONE_NEWNET).unwrap();
             TcpStream::connect(listener.local_addr().unwrap()).unwrap()
@@ -185,9 +189,9 @@ fn window_update_of_a_dropped_segment_does_not_prevent_the_import() {
 fn half_open_connection_of_a_late_syn_does_not_prevent_the_import() {
     for server_ip in SERVER_IPS {
         let Some(network) = Network::create() else { return };
-        let (mut client, server) = network.connect_client(server_ip);
+        let listener = TcpListener::bind((server_ip.parse::<IpAddr>().unwrap(), 0)).unwrap();
+        let (mut client, server) = network.connect_to_listener(&listener);
         let Flow { client_address, public_address } = Flow::from_socket(&server).unwrap();
-        let _listener = TcpListener::bind(public_address).unwrap();
         let server = network.replace_socket_with(server, |_| {
             let builder = create_packet_builder(client_address.ip(), public_address.ip()).unwrap();
             let (syn, mut frame) = (
