@@ -40,11 +40,13 @@ pub struct MovableIpOrders {
     pub contested_ips: Vec<IpAddr>,
 }
 
-/// Makes an evacuation's target the owner of addresses, before it runs its hook.
+/// Makes an evacuation's target the owner of addresses, before and after it runs its hook.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct MovableIpClaim {
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub ips: Vec<IpAddr>,
+    /// The hook has succeeded, so it need not run again.
+    pub is_routed: bool,
 }

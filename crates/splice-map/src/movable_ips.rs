@@ -8,7 +8,7 @@ mod plan;
 use std::{collections::BTreeMap, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
-use splice_api::{ApiError, ErrorCode};
+use splice_api::{ApiError, ErrorCode, MovableIpClaim};
 use splice_proto::id::MapVersion;
 
 pub(crate) use self::plan::has_ip;
@@ -90,16 +90,17 @@ impl Record {
 }
 
 impl RouteMap {
-    /// Returns the command that makes the gateway `name` the owner of `ips`, whose hook has yet to run.
-    pub fn build_ip_claim(&self, name: &str, ips: &[IpAddr]) -> Result<Command, ApiError> {
+    /// Returns the command that makes the gateway `name` the owner of the claimed addresses.
+    pub fn build_ip_claim(&self, name: &str, claim: &MovableIpClaim) -> Result<Command, ApiError> {
         let group = self.get_gateway_group(name)?;
+        let phase = if claim.is_routed { Phase::Settled } else { Phase::Unrouted };
         let build_change = |&ip| Change {
             ip,
             expected_version: self.cluster.movable_ips.get_record(group, ip).map(|it| it.version),
             needs_recent_record: false,
-            ownership: Some(Ownership { owner: name.to_owned(), phase: Phase::Unrouted }),
+            ownership: Some(Ownership { owner: name.to_owned(), phase: phase.clone() }),
         };
-        let changes = ips.iter().map(build_change).collect();
+        let changes = claim.ips.iter().map(build_change).collect();
         Ok(Command::MovableIps(MovableIpCommand { group: group.to_owned(), changes }))
     }
 

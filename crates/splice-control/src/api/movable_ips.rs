@@ -28,6 +28,6 @@ pub(super) async fn reconcile_ips(
 pub(super) async fn claim_ips(call: Call, claim: MovableIpClaim) -> JsonResult<Committed> {
     let name = call.caller.get_name()?;
     call.consensus.wait_for_barrier().await?;
-    let command = call.consensus.replica.map.read().await.build_ip_claim(&name, &claim.ips)?;
+    let command = call.consensus.replica.map.read().await.build_ip_claim(&name, &claim)?;
     call.propose_command(command, None).await
 }

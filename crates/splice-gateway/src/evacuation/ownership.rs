@@ -45,10 +45,10 @@ impl OwnershipClient {
     }
 
     /// An evacuation needs no quorum. Without one, a later report corrects the owner.
-    pub(super) async fn claim_ips(&self, ips: &[IpAddr]) {
-        let claim = MovableIpClaim { ips: ips.into() };
+    pub(super) async fn claim_ips(&self, ips: &[IpAddr], is_routed: bool) {
+        let claim = MovableIpClaim { ips: ips.into(), is_routed };
         if let Err(error) = self.post_json::<Committed>(path::GATEWAY_IP_CLAIMS, claim).await {
-            tracing::info!(%error, ?ips, "adding addresses before control has recorded their owner");
+            tracing::info!(%error, ?ips, "control has not recorded the addresses' owner");
         }
     }
 
@@ -66,7 +66,7 @@ impl OwnershipClient {
         let ips = Vec::from_iter(self.offered_ips.borrow().iter().copied());
         if !ips.is_empty() {
             self.added_ips.borrow_mut().clear();
-            let claim = MovableIpClaim { ips: ips.clone() };
+            let claim = MovableIpClaim { ips: ips.clone(), is_routed: false };
             self.post_json::<Committed>(path::GATEWAY_IP_CLAIMS, claim).await?;
             self.offered_ips.borrow_mut().retain(|ip| !ips.contains(ip));
         }

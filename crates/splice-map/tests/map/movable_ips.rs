@@ -30,6 +30,10 @@ struct World {
     routed_index: usize,
 }
 
+fn build_claim() -> MovableIpClaim {
+    MovableIpClaim { ips: vec![IP], is_routed: false }
+}
+
 impl World {
     fn new() -> Self {
         let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
@@ -50,7 +54,7 @@ impl World {
     }
 
     fn commit_claim(&mut self, index: usize) {
-        if let Ok(command) = self.fleet.map.build_ip_claim(NAMES[index], &[IP]) {
+        if let Ok(command) = self.fleet.map.build_ip_claim(NAMES[index], &build_claim()) {
             self.fleet.apply(command).unwrap();
         }
     }
@@ -234,6 +238,6 @@ fn map_of_version_5_records_no_owner() {
     fleet.register_gateway("g0", 0);
     let report = MovableIpReport { ips: vec![IP], ..Default::default() };
     assert_eq!(fleet.map.are_movable_ips_settled("g0", &report), Ok(true));
-    let claim = fleet.map.build_ip_claim("g0", &[IP]).unwrap();
+    let claim = fleet.map.build_ip_claim("g0", &build_claim()).unwrap();
     assert!(claim.restrict_to_version(FormatVersion::V5).is_err());
 }

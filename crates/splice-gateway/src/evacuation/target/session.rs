@@ -156,19 +156,24 @@ impl Session {
         let ownership = resources.ownership.clone();
         state.set(HookState::Running);
         spawn_local(async move {
-            ownership.claim_ips(&ips).await;
+            ownership.claim_ips(&ips, false).await;
             // The source may accept clients again once the session has ended.
             if Rc::strong_count(&state) == 1 {
                 return;
             }
             let result = helper.run_hook(HookAction::Add, &ips).await;
-            if result.is_ok() {
+            let is_routed = result.is_ok();
+            if is_routed {
                 ownership.record_added_ips(&ips);
             }
             state.set(if result.is_ok() { HookState::Succeeded } else { HookState::Idle });
             let result = result.map_err(|error| format!("{error:#}"));
             // The source repeats its request if this connection has ended.
             let _ = outbox.send(TargetMessage::AddressesAdded(result));
+            // An upgrade may replace this process before its next report.
+            if is_routed {
+                ownership.claim_ips(&ips, true).await;
+            }
         });
     }
 
