@@ -4,7 +4,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     io,
     mem::MaybeUninit,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -47,6 +47,8 @@ const FIRST_SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a request that is younger than the move. Further ones wait meanwhile.
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long an unanswered request shows that its destination sends no prompt answer.
+const SILENCE_DURATION: Duration = Duration::from_secs(10);
 /// Further datagrams are sent, although a move would lose their answers.
 const MAX_DEFERRED_COUNT: usize = 1024;
 /// A further socket replaces the least recently used one.
@@ -151,13 +153,14 @@ impl UdpOutbound {
     /// See [`super::DnsQueries::defer_requests`].
     pub fn defer_requests(&self, move_start_time: Instant) -> bool {
         let (mut has_old_request, mut has_request) = (false, false);
-        for (mapping, _) in self.mappings.borrow().values() {
+        let (mappings, now) = (self.mappings.borrow(), Instant::now());
+        let mut requests = Vec::new();
+        mappings.values().for_each(|(it, _)| requests.extend(it.peers.borrow().iter_requests()));
+        let is_awaited = create_request_filter(&requests, move_start_time, now);
+        for (mapping, _) in mappings.values() {
             let peers = mapping.peers.borrow();
-            let awaited_requests = peers.iter_requests().filter(|&(peer, time)| {
-                let is_old = time < move_start_time;
-                time.elapsed() < if is_old { ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT }
-                    && !is_resettable(peer)
-            });
+            let awaited_requests = (peers.iter_requests())
+                .filter(|&(peer, time)| is_awaited(peer, time) && !is_resettable(peer));
             if let Some(time) = awaited_requests.map(|(_, time)| time).min()
                 && self.has_child_socket(mapping)
             {
@@ -348,6 +351,24 @@ impl UdpOutbound {
     }
 }
 
+/// Returns a function that says whether a move waits for one of the unanswered `requests`.
+///
+/// New requests are deferred while it waits for a late one, so it skips those to a silent destination.
+fn create_request_filter(
+    requests: &[(SocketAddr, Instant)],
+    move_start_time: Instant,
+    now: Instant,
+) -> impl Fn(SocketAddr, Instant) -> bool {
+    let silent_peers: HashSet<_> = (requests.iter())
+        .filter(|&&(_, time)| (LATE_ANSWER_TIMEOUT..SILENCE_DURATION).contains(&(now - time)))
+        .map(|&(peer, _)| peer)
+        .collect();
+    move |peer, time| match time < move_start_time {
+        true => now - time < ANSWER_TIMEOUT,
+        false => now - time < LATE_ANSWER_TIMEOUT && !silent_peers.contains(&peer),
+    }
+}
+
 fn is_resettable(address: SocketAddr) -> bool {
     get_access().is_some_and(|access| is_listed(&access.outbound.resettable, address))
 }
@@ -363,4 +384,24 @@ fn open_host_socket(child_address: SocketAddr) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     set_integer_option(socket.as_fd(), level, option, 1)?;
     UdpSocket::from_std(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn move_awaits_no_late_request_to_a_silent_destination() {
+        let start_time = Instant::now();
+        let get_time = |seconds| start_time + Duration::from_secs(seconds);
+        let [silent_peer, other_peer] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let requests = [
+            (other_peer, get_time(0)),
+            (silent_peer, get_time(16)),
+            (silent_peer, get_time(19)),
+            (other_peer, get_time(19)),
+        ];
+        let is_awaited = create_request_filter(&requests, get_time(17), get_time(20));
+        assert_eq!(requests.map(|(peer, time)| is_awaited(peer, time)), [false, true, false, true]);
+    }
 }
