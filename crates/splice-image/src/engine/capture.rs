@@ -374,17 +374,10 @@ impl Capture<'_> {
             sent_table: &self.table,
             relayed: Some(relayed),
         };
-        let mut usages = Vec::new();
-        let mut capture_processes = |tracer: &mut Tracer| -> Result<_> {
+        let capture_processes = |tracer: &mut Tracer| -> Result<_> {
             let flags = read_flags(tracer, tracked, writer, &tree)?;
             let mut states = Vec::new();
             for stopped in tree.list_live() {
-                let usage = program
-                    .monitor
-                    .earlier_usage
-                    .lock()
-                    .capture(tracer, tracked.get_tracee(stopped)?)?;
-                usages.push((stopped.process.pid, usage));
                 let result = capture_states(
                     tracer,
                     tracked.get_tracee(stopped)?,
@@ -456,7 +449,7 @@ impl Capture<'_> {
             temporary_paths: files.temporary.lock().list_paths()?,
             clocks: clocks.take_sample(),
         });
-        let payload = postcard::to_vec(&FinalClocks { usages, skew_ns: read_skew_ns() })?;
+        let payload = postcard::to_vec(&FinalClocks { skew_ns: read_skew_ns() })?;
         writer.send_with_payload(&record, payload.len(), |it| it.copy_from_slice(&payload))?;
         let (total_time, byte_count) = (start.elapsed(), writer.take_byte_count());
         tracing::debug!(

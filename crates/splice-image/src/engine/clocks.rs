@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
-use super::cpu_times::ProcessUsage;
 use super::process::{Fields, Process};
 use super::sys::{join_time, read_clock_ns};
 use crate::ClockOffsets;
@@ -28,7 +27,6 @@ pub struct ClockSample {
 /// The payload of an image's last record. Release 0.5.0 sends none, and ignores it.
 #[derive(Serialize, Deserialize)]
 pub struct FinalClocks {
-    pub usages: Vec<(i32, ProcessUsage)>,
     /// That of the source's raw clock.
     #[serde(with = "postcard::fixint::le")]
     pub skew_ns: i64,

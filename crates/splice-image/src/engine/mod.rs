@@ -3,7 +3,6 @@
 mod batch;
 mod capture;
 mod clocks;
-mod cpu_times;
 mod crashes;
 mod descriptors;
 mod files;

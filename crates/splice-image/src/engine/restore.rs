@@ -11,7 +11,6 @@ use syscalls::Sysno;
 
 use super::batch::{Batch, words};
 use super::clocks::FinalClocks;
-use super::cpu_times::report_cpu_time_calls;
 use super::descriptors::restore::{DescriptorRestorer, RestoreContext};
 use super::files::{DirectoryTarget, FileResolver};
 use super::host::{CPU_FEATURES, CpuLayout, HostIdentity};
@@ -173,9 +172,7 @@ impl Restorer {
         ensure!(root.pid == root_pid, "the skeleton has pid {}, not {root_pid}", root.pid);
         let mut skeleton = Skeleton::create(root.clone())?;
         raise_oom_score(&root)?;
-        let (tracer, process) = skeleton.split_mut(root_pid)?;
-        let tracee = &process.tracee;
-        report_cpu_time_calls(tracer, tracee)?;
+        let tracee = &skeleton.split_mut(root_pid)?.1.tracee;
         let own_host = HostIdentity::read(tracee, CPU_FEATURES.clone(), launch.is_root_user)?;
         host.check_target(&own_host, &required_features)?;
         let directory = program.options.working_directory.as_ref();
@@ -314,11 +311,7 @@ impl Restorer {
                 "cannot lock a file that the source has locked: {cause}"
             ))
         })?;
-        let mut shift_ns = 0;
-        if let Some(FinalClocks { usages, skew_ns }) = clocks {
-            self.program.monitor.earlier_usage.lock().restore(&self.skeleton, &usages)?;
-            shift_ns = skew_ns.saturating_sub(read_skew_ns());
-        }
+        let mut shift_ns = clocks.map_or(0, |it| it.skew_ns.saturating_sub(read_skew_ns()));
         if shift_ns.saturating_abs() >= MIN_SHIFT_NS {
             for process in self.skeleton.processes.values() {
                 shift_raw_clock(&mut self.skeleton.tracer, &process.tracee, shift_ns)?;

@@ -15,7 +15,7 @@ pub fn list_trials() -> Vec<Trial> {
     }
     build_named_trials![
         another_register_layout_is_refused,
-        cpu_time_of_a_process_continues,
+        absolute_cpu_deadline_matches_the_clock,
         discarded_page_follows_its_file_again,
         file_with_both_kinds_of_mappings_and_no_descriptor_is_refused,
         holes_of_shared_memory_stay_unallocated,
@@ -65,23 +65,18 @@ fn program_stays_on_the_cpus_of_its_smallest_host() {
     }
 }
 
-fn cpu_time_of_a_process_continues() {
+/// The calls are `timer_create`, `timer_settime` with `TIMER_ABSTIME`, and `timer_gettime`.
+fn absolute_cpu_deadline_matches_the_clock() {
     let mut python = Python::start();
-    let times = "[time.process_time(), sum(os.times()[:2]), sum(resource.getrusage(0)[:2]), resource.getrusage(-1).ru_minflt]";
-    python.evaluate("wait_for_status(fork_child(lambda: 0))");
-    python.evaluate("any(time.thread_time() > 1 for _ in iter(int, 1))");
-    for _ in 0..2 {
-        python.evaluate(&format!("(earlier := {times})"));
-        python.host.move_program();
-        assert_eq!(
-            python.evaluate(&format!("[a <= b for a, b in zip(earlier, {times})]")),
-            "[True, True, True, True]"
-        );
-    }
-    assert_eq!(
-        python.evaluate("wait_for_status(fork_child(lambda: int(time.process_time())))"),
-        "0"
+    python.evaluate("any(time.thread_time() > 0.5 for _ in iter(int, 1))");
+    python.host.move_program();
+    python.evaluate("(timer := ctypes.c_int(), setting := (ctypes.c_long * 4)())");
+    python.evaluate(
+        "setting.__setitem__(slice(2, 4), divmod(time.process_time_ns() + 100 * 10**9, 10**9))",
     );
+    let results = "libc.syscall(222, time.CLOCK_PROCESS_CPUTIME_ID, None, ctypes.byref(timer)), libc.syscall(223, timer, 1, setting, None), libc.syscall(224, timer, setting)";
+    assert_eq!(python.evaluate(results), "(0, 0, 0)");
+    assert_eq!(python.evaluate("0 < setting[2] * 10**9 + setting[3] <= 100 * 10**9"), "True");
 }
 
 /// A page that is discarded after its last scan leaves a marker, which reads as swapped.

@@ -56,28 +56,6 @@ pub fn push_reporting_filter(batch: &mut Batch, calls: &[Sysno], exempt_address:
     filter.push(skip_if_equal((exempt_address >> 32) as u32, 0, 1));
     filter.extend(compile_action(Action::Allow));
     filter.extend(compile_action(Action::Report));
-    push_installation(batch, &filter);
-}
-
-/// Appends the installation of a further filter, which reports each of `calls` if it has that first
-/// argument, or any for `None`.
-pub fn push_selective_filter(batch: &mut Batch, calls: &[(Sysno, Option<i32>)]) {
-    let mut filter = vec![];
-    for &(call, argument) in calls {
-        let condition =
-            |value| Condition { argument_index: 0, mask: u32::MAX, value: value as u32 };
-        let block = compile_case(argument.map(condition).as_slice(), Action::Report);
-        filter.extend([
-            load_word(NUMBER_OFFSET),
-            skip_if_equal(call.id() as u32, 0, block.len() as u8),
-        ]);
-        filter.extend(block);
-    }
-    filter.extend(compile_action(Action::Allow));
-    push_installation(batch, &filter);
-}
-
-fn push_installation(batch: &mut Batch, filter: &[Instruction]) {
     let encode = |it: &Instruction| {
         [u32::from(it.code) | u32::from(it.jt) << 16 | u32::from(it.jf) << 24, it.k]
     };

@@ -16,7 +16,6 @@ use super::filter::AUDIT_ARCH_X86_64;
 use super::host_links::{CopiedLinks, HostLinkCall};
 use super::observations::Observations;
 use super::writes::{CWD, CallDecoder, WRITE_FLAGS, is_writing_call, record_writing_call};
-use crate::engine::cpu_times::{CPU_TIME_CALLS, EarlierUsage};
 use crate::engine::descriptors::inotify::WatchedPaths;
 use crate::engine::descriptors::support::get_socket_protocol;
 use crate::engine::descriptors::udp_groups::{GroupScope, UdpGroups, read_bound_address};
@@ -50,7 +49,6 @@ pub struct Monitor {
     pub call_files: Arc<CallFiles>,
     pub udp_groups: Arc<UdpGroups>,
     pub start_times: Mutex<StartTimeTranslator>,
-    pub earlier_usage: Mutex<EarlierUsage>,
     /// It is set before a restored program runs.
     pub identities: OnceLock<IdentityTable>,
     copied_links: Mutex<CopiedLinks>,
@@ -202,9 +200,6 @@ impl Monitor {
             return continuations.deliver_signal(tid, 0);
         }
         match (call, self.launch.get()) {
-            (Some(call), _) if CPU_TIME_CALLS.contains(&call) => {
-                return Ok(ptrace::syscall(Pid::from_raw(tid), None)?);
-            }
             (Some(call), _) if IDENTITY_CALLS.contains(&call) => {}
             (Some(Sysno::mmap), _) => self.writers.record_mapping(tid, data.args[4] as i32),
             (Some(Sysno::dup2 | Sysno::dup3), _) => {
@@ -289,10 +284,6 @@ impl Monitor {
         {
             registers.rax = encode_result(result);
             set_registers(tid, registers)?;
-        }
-        if let Some(call) = call.filter(|it| CPU_TIME_CALLS.contains(it) && registers.rax >= 0) {
-            // It fails only if the program has unmapped its buffer meanwhile.
-            let _ = self.earlier_usage.lock().translate_result(tid, call, arguments);
         }
         if call == Some(Sysno::bind)
             && registers.rax == 0
