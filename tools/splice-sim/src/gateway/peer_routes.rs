@@ -35,5 +35,5 @@ impl World {
 fn holders_from_a_peer_break_no_promise() {
     let options = crate::environment::Options { has_peer_routes: true, ..Default::default() };
     let coverage = crate::run_seeds(0..400, options).expect("seed failed");
-    assert!(coverage.get("holders from a peer") > Some(&20), "too few answers: {coverage:?}");
+    assert!(coverage.get("holders from a peer") > Some(&40), "too few answers: {coverage:?}");
 }
