@@ -24,6 +24,7 @@ a tunnel's received or acknowledged position, created, dropped, raised or reassi
   A service that cached its token may see rejected writes for the time of that start. If that move fails too, it keeps the old token until its next one.
 - **Locks.** `handle_stop` now follows the target's hook. A hook that waits for a lock which the source frees there would deadlock, so the target announces its
   activation first, and the source discards after half the freeze timeout.
+- **A fenced target can still confirm.** Once the source has asked control, [only control's view ends its retention](bugs/fenced-target-confirmation-discards-state.md).
 - **A dying sidecar reset its clients,** which is an effect. It now leaves them alone until it has confirmed.
 - **Evacuations.** The simulator found in 3 of 1,500 seeds that a target had confirmed a tunnel's reassignment, so the resumed source did not know the new gateway. That is an effect now.
 

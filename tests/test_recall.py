@@ -188,6 +188,43 @@ def test_image_keeps_files_and_outbound_connections_when_the_target_host_is_lost
             assert client.evaluate("open('journal').read()") == "ab"
 
 
+def test_late_confirmation_of_a_fenced_target_costs_no_state(
+    isolated_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster, logs = isolated_cluster, tmp_path / "logs"
+    logs.mkdir()
+    command = wrap_in_start_script(logs, LEDGER_COMMAND)
+    client = LedgerClient(cluster, create_server(cluster, "ledger", command)[1])
+    target_pid = move_until_release(cluster, "ledger", logs)
+    moves = cluster.run_json("moves", "list", "--service=ledger")
+    (move,) = (move for move in moves if move["phase"] == "granted")
+    source_pid, agent_pid = move["source"]["pid"], cluster.get_node(move["target"]["host"]).pid
+
+    def is_target_queried() -> bool:
+        return "is active" in (
+            cluster.run_json("service", "get", "ledger").get("waiting_for") or ""
+        )
+
+    def has_target_activated() -> bool:
+        has_begun = "activating" in (logs / f"{target_pid}.log").read_text()
+        return has_begun and read_process_state(target_pid) in ("S", "Z", None)
+
+    wait_until(is_target_queried, "the source's report")
+    try:
+        pause_process(source_pid)
+        pause_process(agent_pid)
+        wait_until(lambda: "return service" in cluster.run_command("audit").stdout, "the recall")
+        send_signal(target_pid, signal.SIGCONT)
+        wait_until(has_target_activated, "the target's activation")
+    finally:
+        for pid in (target_pid, source_pid, agent_pid):
+            send_signal(pid, signal.SIGCONT)
+    client.verify_request()
+    wait_for_moves(cluster, "ledger")
+    client.verify_request()
+    assert cluster.run_json("service", "get", "ledger")["generation"] == 1
+
+
 def test_udp_flow_survives_an_inactive_target(cluster: Cluster, tmp_path: Path) -> None:
     server = ["/usr/bin/python3", "-c", SERVER_SOURCE, "0.0.0.0", ""]
     command = wrap_in_sidecar(server, "--forward=127.0.0.1:0", LONG_FREEZE_TIMEOUT)

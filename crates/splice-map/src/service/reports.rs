@@ -357,6 +357,11 @@ impl ServiceRecord {
         statistics: HandoverStatistics,
         cluster: &mut Cluster,
     ) {
+        // A retaining source reports this when it hears from its target, which a recall may have fenced.
+        let is_target_fenced = self.is_recall_pending() || epoch < self.recovery.recalled_epoch;
+        if is_target_fenced && self.is_holder(instance_id) {
+            return;
+        }
         if let Some(record) = self.find_move_by_epoch(epoch)
             && let Some(attempt) = &record.attempt
             && attempt.source.instance_id == instance_id

@@ -1,8 +1,9 @@
 //! Keeps a source's frozen state after its release, until the target has survived its activation.
 //!
 //! Neither instance reports the move to control before that. If the target is lost meanwhile, control
-//! may recall the service. Discarding the state is always safe, so timeouts may decide it. Only
-//! control's confirmation lets the source resume.
+//! may recall the service. Once the source has reported `StateRetained`, the target may be fenced at
+//! any time, so its records no longer discard the state. Only control's confirmation lets the source
+//! resume.
 
 use std::{
     collections::BTreeSet,
@@ -34,8 +35,8 @@ pub(super) struct Retention {
 
 struct RetainedState {
     target_epoch: Epoch,
-    /// `InstanceReport::Released`, which waits for the end of the retention.
-    report: InstanceReport,
+    /// `InstanceReport::Released`, until the target has survived or the state is discarded.
+    report: Option<InstanceReport>,
     deadline: Instant,
     is_target_activating: bool,
     is_reported: bool,
@@ -79,7 +80,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub(super) fn retain_state(&mut self, target_epoch: Epoch, report: InstanceReport) {
         self.retention.retained_state = Some(RetainedState {
             target_epoch,
-            report,
+            report: Some(report),
             deadline: self.context.now + ANNOUNCEMENT_TIMEOUT,
             is_target_activating: false,
             is_reported: false,
@@ -102,11 +103,17 @@ impl<S: Service, K: Socket> Instance<S, K> {
             });
             result.is_err()
         });
-        let is_due = state.deadline <= now;
         if self.channel.is_none() && std::mem::take(&mut state.is_target_activating) {
-            state.is_reported = false;
+            state.deadline = now + DECISION_TIMEOUT;
         }
-        if is_confirmed || is_due && (state.is_target_activating || state.is_reported) {
+        let is_due = state.deadline <= now;
+        let has_target_survived = is_confirmed || is_due && state.is_target_activating;
+        if has_target_survived && state.is_reported {
+            // Control completes the move on this report, unless it has fenced the target.
+            state.report.take().into_iter().for_each(|report| driver.queue_report(report));
+            (state.is_target_activating, state.deadline) = (false, now + DECISION_TIMEOUT);
+            self.channel = None;
+        } else if has_target_survived || is_due && state.is_reported {
             self.discard_retained_state(driver);
         } else if !state.is_reported && (is_due || self.channel.is_none()) {
             let epoch = state.target_epoch;
@@ -147,7 +154,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if let Some(state) = self.retention.retained_state.take() {
             self.channel = None;
             self.stop_service(StopReason::Moved);
-            driver.queue_report(state.report);
+            state.report.into_iter().for_each(|report| driver.queue_report(report));
         }
     }
 

@@ -54,6 +54,28 @@ fn source_resumes_only_after_every_gateway_has_fenced_the_target() {
 }
 
 #[test]
+fn release_report_completes_the_move_only_before_the_target_is_fenced() {
+    let build_report = |grant: Grant| InstanceReport::Released {
+        epoch: grant.target.epoch,
+        statistics: Default::default(),
+    };
+    let (mut fleet, source_id, grant) = create_retaining_source();
+    fleet.report(source_id, build_report(grant));
+    assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
+
+    let (mut fleet, source_id, grant) = create_retaining_source();
+    fleet.gateway_loads.get_mut("g1").unwrap().applied_version = MapVersion(1);
+    fleet.report_exit(grant.target.instance_id);
+    fleet.tick_for(1_000);
+    fleet.report(source_id, build_report(grant));
+    set_answer(&mut fleet, "g1", Some(Epoch(1)), Some(1));
+    fleet.tick();
+    fleet.report(source_id, build_report(grant));
+    assert!(can_resume(&fleet, source_id));
+    assert_eq!(fleet.count_takeovers(), 0);
+}
+
+#[test]
 fn any_doubt_about_a_gateway_makes_a_recall_a_takeover() {
     type Fault = fn(&mut Fleet, Epoch);
     let faults: [(&str, Fault); 6] = [
