@@ -175,6 +175,18 @@ signal.signal(signal.SIGTERM, handle_signal)
         assert (directory / "log").read_text() == f"start {trial_log}save start "
 
 
+def test_revision_that_cannot_start_leaves_a_server_on_the_host_of_its_own_directory(
+    tmp_path: Path,
+) -> None:
+    (directory := tmp_path / "data").mkdir()
+    command = build_evaluating_command(startup="assert 'REVISION' not in os.environ")
+    with run_dev_cluster(tmp_path / "cluster", *OPTIONS) as cluster:
+        create_service(cluster, "store", f"--working-directory={directory}", "--", *command)
+        holder = cluster.get_holder("store")
+        start_rollout(cluster)
+        assert cluster.wait_for_new_holder("store", holder)["host"] == holder["host"]
+
+
 def test_revision_that_cannot_open_the_files_is_rolled_back(store: Store) -> None:
     holder = store.get_holder()
     store.write_file("incompatible", "1")

@@ -13,3 +13,6 @@ that has never served with SIGKILL. That alone was rejected for declared files, 
 The test start still opens an undeclared path.
 
 **Test.** `test_forced_rollout_loads_a_final_save_outside_the_own_directory`, in `tests/test_working_directories.py`.
+
+**The fix was incomplete.** A second tester's build could not start. Control blamed the host for that, and started the previous revision on another one, which had other files at that path.
+Such a failure no longer counts against the host. `test_revision_that_cannot_start_leaves_a_server_on_the_host_of_its_own_directory` shows that.

@@ -351,6 +351,8 @@ impl ServiceRecord {
         if relaunch.is_some() && !is_held {
             let reason = self.recovery.last_failure.clone().unwrap_or_default();
             self.end_trial_by_takeover(&reason, cluster);
+            // The build is at fault, so the previous one starts on the host with the files.
+            self.recovery.start_failure_hosts.clear();
         }
         self.update_directory_statuses();
     }
