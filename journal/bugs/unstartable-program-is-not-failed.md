@@ -13,3 +13,6 @@ database that is down would otherwise keep the service down for good on hosts wi
 
 **Test.** `program_whose_canary_cannot_start_is_failed` and `automatic_start_prefers_a_kept_copy_to_a_program_that_has_just_failed_to_start`,
 in `failed_builds/withheld_starts.rs` of `splice-map`. `test_undeclared_program_restarts_and_moves_with_its_kept_files`, in `tests/test_failed_programs.py`.
+
+**The first fix went too far.** It also blamed a program whose canary had a new revision. A second tester's wrong variable then refused every move of a good program's services,
+and a host's shutdown lost their state. `program_whose_canary_cannot_start_with_a_new_revision_still_restarts_a_service` shows that.

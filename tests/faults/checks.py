@@ -39,8 +39,10 @@ def check_input_origin(history: History) -> None:
 def check_active_intervals(history: History) -> None:
     """P1: service code runs only between its one activation and its stop."""
     transitions = defaultdict[int, list[str]](list)
-    for event in history.select_events("activate", "stop", "input", "output"):
-        if event.kind in ("activate", "stop"):
+    for event in history.select_events("start", "activate", "stop", "input", "output"):
+        if event.kind == "start":  # A new process may have the pid of an earlier one.
+            transitions[event.pid].clear()
+        elif event.kind in ("activate", "stop"):
             transitions[event.pid].append(event.kind)
         else:
             assert transitions[event.pid] == ["activate"], f"{event} after {transitions[event.pid]}"

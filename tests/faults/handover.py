@@ -6,6 +6,7 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 from cluster import is_process_running, wait_until
@@ -63,8 +64,7 @@ def hold_handover(lab: Lab, service: RecordedService, step: str) -> Iterator[Han
     source, target = route["holder"], route["target"] | {"pid": starts[-1].pid}
     handover = Handover({"source": source, "target": target})
     breakpoint_name = STEP_BREAKPOINTS[step]
-    is_source_released = step in ("release", "resume")
-    if is_source_released:
+    if step == "resume":
         service.arm_breakpoint("stop")  # Otherwise it may exit before the fault.
     if step != "admit":
         service.arm_breakpoint(breakpoint_name)
@@ -82,11 +82,20 @@ def hold_handover(lab: Lab, service: RecordedService, step: str) -> Iterator[Han
                 stack.enter_context(handover.pause_process(paused_instance["pid"]))
         else:
             stack.callback(service.release_breakpoint, breakpoint_name)
-        if is_source_released:
+        if step == "release":
+            # It cannot exit before the fault, because it keeps its state until the activation.
+            wait_until(lambda: has_released(lab, source), "the source's release")
+        if step == "resume":
             service.wait_for_breakpoint("stop")
             stack.callback(service.release_breakpoint, "stop")
         assert all(is_process_running(instance["pid"]) for instance in (source, target))
         yield handover
+
+
+def has_released(lab: Lab, source: Any) -> bool:
+    logs = Path(lab.get_node(source["host"]).data_directory, "logs")
+    texts = (path.read_text() for path in logs.glob(f"*.{source['instance_id']}.log"))
+    return any("released the service" in text for text in texts)
 
 
 def has_unread_input(lab: Lab, source: Any, target: Any) -> bool:

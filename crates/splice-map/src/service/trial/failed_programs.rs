@@ -141,7 +141,12 @@ impl ServiceRecord {
     ) {
         let faulty_digests =
             [self.revisions.unstartable_digest, self.replication.incompatible_digest];
-        if cluster.is_version_6() && faulty_digests.contains(&Some(build.program_digest)) {
+        // A wrong variable stops a good program too, and withholding that would cost others their state.
+        let is_only_change = matches!(subjects.first(), Some(TrialSubject::Program { .. }));
+        if cluster.is_version_6()
+            && is_only_change
+            && faulty_digests.contains(&Some(build.program_digest))
+        {
             blame_program(subjects, self.revisions.running, cluster);
         }
     }

@@ -122,6 +122,21 @@ fn program_whose_canary_cannot_start_is_failed() {
 }
 
 #[test]
+fn program_whose_canary_cannot_start_with_a_new_revision_still_restarts_a_service() {
+    let mut fleet = Fleet::with_programs(2, None);
+    fleet.set_command(0..2, "bad");
+    fleet.start_operation(build_rollout());
+    run_with_failing_starts(&mut fleet);
+    assert!(fleet.get_last_operation(OperationKind::Rollout).halt_reason.is_some());
+    fleet.report_exit(fleet.get_holder("s1").instance_id);
+    fleet.tick_for(1_000);
+    let instances = fleet.list_instances();
+    let mut starts = instances.iter().filter(|(_, it)| it.pid.is_none()).peekable();
+    assert!(starts.peek().is_some());
+    assert!(starts.all(|(_, it)| it.failed_program_digests.is_empty()));
+}
+
+#[test]
 fn program_whose_canary_hangs_in_its_start_or_dies_in_its_grant_is_failed() {
     for is_hung in [false, true] {
         let mut fleet = Fleet::with_programs(1, None);
