@@ -332,6 +332,25 @@ def test_last_output_reaches_a_destination_that_is_behind(
         deletion.result()
 
 
+def test_idle_connection_at_a_paused_gateway_does_not_delay_an_exit(
+    destination: Destination,
+) -> None:
+    # Neither the session nor the save times out during the test.
+    options = "--control-nodes=1", "--set=gateway.timeouts.tunnel_ms=300000"
+    with run_unprivileged_cluster(*options) as cluster, ThreadPoolExecutor() as executor:
+        command, listing = build_evaluating_command(), f"--outbound={destination.text}"
+        with EvaluatingClient(create_server(cluster, "idle", command, listing)) as client:
+            destination.open_connection(client)
+        carrier, sidecar_pid = find_carrier(cluster, "idle"), cluster.get_holder("idle")["pid"]
+        os.kill(carrier.pid, signal.SIGSTOP)
+        try:
+            restart = executor.submit(cluster.run_command, "service", "restart", "idle")
+            wait_until(lambda: not is_process_running(sidecar_pid), "the sidecar's exit")
+        finally:
+            os.kill(carrier.pid, signal.SIGCONT)
+        restart.result()
+
+
 def test_killed_sidecar_resets_a_direct_connection(
     cluster: Cluster, destination: Destination
 ) -> None:

@@ -42,6 +42,8 @@ pub(super) struct Endpoint {
     timers: BTreeSet<(Instant, StreamId)>,
     pub has_unread_input: bool,
     max_log_bytes: u64,
+    /// The log has no bytes of a socket after this position.
+    payload_end: u64,
 }
 
 #[derive(Debug)]
@@ -116,6 +118,12 @@ impl Endpoint {
         self.link
             .as_ref()
             .is_some_and(|it| it.link.send_cursor.and(it.link.receive_cursor).is_some())
+    }
+
+    /// Returns whether the other end may lack bytes of a socket. A stream's end does not count.
+    pub fn has_undelivered_payload(&self) -> bool {
+        self.tunnel.get_unacknowledged_range().start < self.payload_end
+            || self.relays.values().any(|it| !it.has_input_ended)
     }
 
     pub fn get_socket_key(&self, stream: StreamId) -> SocketKey {
@@ -201,7 +209,9 @@ impl Endpoint {
         for stream in std::mem::take(&mut self.ready_streams) {
             let key = self.get_socket_key(stream);
             let Some(relay) = self.relays.get_mut(&stream) else { continue };
-            match relay.run_step(network, (key, stream), &mut self.tunnel, buffer, now) {
+            let step = relay.run_step(network, (key, stream), &mut self.tunnel, buffer, now);
+            self.payload_end = self.payload_end.max(relay.payload_end);
+            match step {
                 Step::AfterEvent => {}
                 Step::At(time) if time <= now => _ = self.ready_streams.insert(stream),
                 // One timer each, because every step of a waiting relay asks for another.
@@ -236,6 +246,7 @@ impl Endpoint {
         let max_log_bytes = MAX_LOG_FACTOR * settings.max_log as u64;
         Self {
             id,
+            payload_end: tunnel.get_unacknowledged_range().end,
             tunnel,
             link,
             relays,

@@ -52,6 +52,9 @@ pub(super) struct Relay {
     /// Its entry in the endpoint's timers.
     #[serde(skip)]
     pub timer: Option<Instant>,
+    /// The log position after the last bytes that it has read from its socket.
+    #[serde(skip)]
+    pub payload_end: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +106,7 @@ impl Relay {
             progress: None,
             start_time: None,
             timer: None,
+            payload_end: 0,
         }
     }
 
@@ -248,6 +252,7 @@ impl Relay {
             Ok(Some(byte_count @ 1..)) => {
                 // Only an aborted stream refuses data within its capacity.
                 let _ = tunnel.send_data(stream, &buffer[..byte_count]);
+                self.payload_end = tunnel.get_unacknowledged_range().end;
                 return byte_count;
             }
             Ok(Some(0)) => tunnel.finish_stream(stream),

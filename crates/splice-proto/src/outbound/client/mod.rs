@@ -196,6 +196,11 @@ impl SessionClient {
         self.mode != Mode::Active || self.sessions.is_empty()
     }
 
+    /// Returns whether an exit may lose bytes that the program has written.
+    pub fn has_undelivered_payload(&self) -> bool {
+        self.sessions.values().any(|it| it.endpoint.has_undelivered_payload())
+    }
+
     pub fn handle_socket_event(&mut self, key: SocketKey) {
         if let SocketKey::Stream(id, stream) = key {
             self.wake_relay((id, stream));

@@ -26,7 +26,7 @@ use splice_proto::{
 };
 use tokio::sync::oneshot;
 
-use super::access::Access;
+use super::{FLUSH_TIMEOUT, access::Access};
 
 /// A move's pause may carry all of it.
 const BUDGET_BYTES: usize = 64 << 20;
@@ -90,9 +90,18 @@ impl GatewayConnections {
     }
 
     /// Waits until the gateways have the last output of the child, which has exited.
+    /// Once they have its bytes, the ends of the streams get at most [`FLUSH_TIMEOUT`].
     pub(super) fn close_sessions(&self, deadline: Instant) {
         self.0.lock().client.start_closing();
-        while !self.0.inspect(|driver| driver.client.is_closed()) && Instant::now() < deadline {
+        let mut payload_time = Instant::now();
+        while !self.0.inspect(|driver| driver.client.is_closed()) {
+            let now = Instant::now();
+            if self.0.inspect(|driver| driver.client.has_undelivered_payload()) {
+                payload_time = now;
+            }
+            if now >= deadline.min(payload_time + FLUSH_TIMEOUT) {
+                return;
+            }
             thread::sleep(POLL_INTERVAL);
         }
     }
