@@ -93,7 +93,10 @@ def test_stale_gateway_gives_no_former_player_to_the_next_match(tmp_path: Path) 
             return reply is not None and reply.service == "second"
 
         def check_isolation() -> bool:
-            replies = [it.probe() for it in former_players]
+            # Replies of the first match are queued ahead of any of the second.
+            replies = [
+                reply for it in former_players for reply in (it.probe(), *it.drain_replies())
+            ]
             assert {reply.service for reply in replies if reply} <= {"first"}
             wait_until(lambda: join_second_match(1), "a new player's reply")
             return count_drops(lab.gateways[0], "former_owner") >= 10

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import select
 import socket
 import threading
 import time
@@ -79,6 +80,14 @@ class Player:
             self.socket.send(b"probe")
             return self.receive_reply(timeout_s)
         return None
+
+    def drain_replies(self) -> list[Reply]:
+        """Return all replies that have arrived."""
+        replies = []
+        while select.select([self.socket], [], [], 0)[0]:
+            with contextlib.suppress(TimeoutError, ConnectionRefusedError):
+                replies.append(self.receive_reply(0.05))
+        return replies
 
     @contextlib.contextmanager
     def keep_sending(self) -> Iterator[None]:
