@@ -101,3 +101,26 @@ def test_ended_flow_never_reaches_the_next_owner_of_its_port(machines: Evacuatio
         source.kill()
         former.socket.send(b"late")
         assert current.exchange().total == 1
+
+
+def test_port_passes_on_after_an_evacuated_gateway_is_killed(machines: EvacuationLab) -> None:
+    """A quarantine would last for the idle timeout of 10 minutes."""
+    lab, source = machines.lab, machines.lab.gateways[0]
+    port = lab.create_service("first", "udp")["udp"]
+    with Player(source.public_ip, port) as former, Player(source.public_ip, port) as current:
+        former.exchange()
+        lab.run_command("gateway", "evacuate", source.name)
+        source.kill()
+        lab.run_command("service", "delete", "first")
+        lab.create_ledger("second", f"udp://0.0.0.0:{port}")
+        former.socket.send(b"late")
+        assert current.exchange().total == 1
+
+
+def test_evacuated_gateway_admits_flows_as_a_target(machines: EvacuationLab) -> None:
+    lab, (source, target) = machines.lab, machines.lab.gateways
+    port = lab.create_service("game", "udp")["udp"]
+    for gateway in source, target:
+        lab.run_command("gateway", "evacuate", gateway.name)
+    with Player(source.public_ip, port) as player:
+        player.exchange()

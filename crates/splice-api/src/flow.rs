@@ -73,6 +73,9 @@ pub struct FlowAccount {
     pub owner_changes: Vec<(SocketAddr, MapVersion)>,
     /// The gateway has stopped, so this also covers every later change.
     pub is_final: bool,
+    /// The same until its next account, before whose commit the gateway admits no flow.
+    #[serde(default)]
+    pub is_evacuated: bool,
 }
 
 /// A service's loss of a UDP listen address, for which some gateway has not accounted yet.

@@ -2,6 +2,7 @@
 //! See `journal/bugs/udp-former-owner.md`.
 
 mod accounts;
+mod evacuation;
 mod reports;
 
 use std::{

@@ -80,9 +80,14 @@ impl OwnerChanges {
 
     /// Times the quarantine of each change that has begun to block.
     pub fn start_quarantines(&mut self, idle_timeout: Duration, now: Instant) {
-        for entry in self.entries.values_mut().filter(|it| it.change.is_blocking) {
-            let start_time = now + QUARANTINE_DELAY;
-            entry.quarantine.get_or_insert(start_time..start_time + idle_timeout);
+        for entry in self.entries.values_mut() {
+            if entry.change.is_blocking {
+                let start_time = now + QUARANTINE_DELAY;
+                entry.quarantine.get_or_insert(start_time..start_time + idle_timeout);
+            } else {
+                // The change stays in the map for an expired gateway, although the others have accounted.
+                entry.quarantine.take_if(|it| now < it.start);
+            }
         }
     }
 

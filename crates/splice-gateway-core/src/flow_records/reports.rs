@@ -10,7 +10,7 @@ use splice_api::{
 };
 use splice_proto::id::{Incarnation, MapVersion};
 
-use super::FlowRecords;
+use super::{FlowRecords, evacuation::Exemption};
 
 /// For each queue: the changes that may wait, and those in one report. Anyone can cause those of
 /// unconfirmed flows, so they get few. A renewal replaces a change that was dropped.
@@ -52,6 +52,7 @@ pub(super) struct Reports {
     /// The same in `marks`.
     marked_owner: Option<(Incarnation, MapVersion)>,
     pending: Option<PendingReport>,
+    pub exemption: Exemption,
     /// After an upgrade, the predecessor's [`FlowRecords::list_incomplete_ports`].
     inherited_incomplete_ports: Option<BTreeSet<u16>>,
 }
@@ -76,6 +77,12 @@ impl Reports {
     fn is_complete(&self, port: u16, now: Instant) -> bool {
         let port_time = self.ports.get(&port).and_then(|it| it.complete_time);
         self.complete_time.max(port_time) <= Some(now)
+    }
+
+    /// Returns whether the queues and the map together have every flow.
+    fn has_all_flows(&self, now: Instant) -> bool {
+        self.complete_time <= Some(now)
+            && self.ports.values().all(|it| it.renewal_time.max(it.complete_time) <= Some(now))
     }
 
     fn mark_port(&mut self, port: u16) -> &mut PortState {
@@ -168,6 +175,12 @@ impl FlowRecords {
     ) -> Option<PendingReport> {
         self.advance_time(idle_timeout, now);
         let (mut changes, mut reports) = (self.owner_changes.write(), self.reports.lock());
+        // A control that takes no accounts exempts no gateway.
+        if changes.record_epoch.is_none()
+            || matches!(reports.exemption, Exemption::Revoked(it) if it <= applied_version)
+        {
+            reports.exemption = Exemption::None;
+        }
         if let Some(pending) = &mut reports.pending {
             pending.incarnation = incarnation;
             return Some(pending.clone());
@@ -189,18 +202,18 @@ impl FlowRecords {
                         is_reached(*it.barrier.get_or_insert(end_numbers), sequence_numbers);
                     is_sent.then_some((it.change.address, it.change.version))
                 });
-            let is_final = is_stopping
-                && sequence_numbers == end_numbers
-                && reports.complete_time <= Some(now)
-                && reports
-                    .ports
-                    .values()
-                    .all(|it| it.renewal_time.max(it.complete_time) <= Some(now));
+            let is_recorded = || sequence_numbers == end_numbers && reports.has_all_flows(now);
+            let is_final = is_stopping && is_recorded();
+            let is_evacuated =
+                matches!(reports.exemption, Exemption::Requested | Exemption::Committed)
+                    && is_recorded();
             let owner_changes = owner_changes.take(MAX_FLOW_REPORT_LEN).collect();
-            FlowAccount { record_epoch, owner_changes, is_final }
+            FlowAccount { record_epoch, owner_changes, is_final, is_evacuated }
         });
         let has_news = account.as_ref().is_some_and(|it| {
             it.is_final
+                || it.is_evacuated && reports.exemption == Exemption::Requested
+                || reports.exemption == Exemption::Revoking
                 || !it.owner_changes.is_empty()
                 || reports.announced_owner != Some((incarnation, it.record_epoch))
         });
@@ -239,10 +252,13 @@ impl FlowRecords {
         }
     }
 
-    /// Records that control has committed the last result of [`Self::build_report`].
-    pub fn confirm_report(&self, now: Instant) {
+    /// Records that control has committed the last result of [`Self::build_report`] in `version`.
+    pub fn confirm_report(&self, version: MapVersion, now: Instant) {
         let (mut changes, mut reports) = (self.owner_changes.write(), self.reports.lock());
         let Some(report) = reports.pending.take() else { return };
+        if let Some(account) = &report.account {
+            reports.exemption.confirm_account(account.is_evacuated, version);
+        }
         let account =
             report.account.iter().filter(|it| Some(it.record_epoch) == changes.record_epoch);
         for (address, version) in Vec::from_iter(account.flat_map(|it| it.owner_changes.clone())) {
@@ -250,6 +266,12 @@ impl FlowRecords {
             entry.into_iter().for_each(|it| it.is_accounted = true);
         }
         reports.update_marks(&report, now);
+    }
+
+    /// Returns whether [`Self::request_exemption`] only waits for commits.
+    pub fn is_exemption_pending(&self, now: Instant) -> bool {
+        let reports = self.reports.lock();
+        reports.exemption == Exemption::Requested && reports.has_all_flows(now)
     }
 
     /// Returns whether a change of a flow at `port` may have been dropped, and not renewed since.

@@ -113,7 +113,7 @@ impl FlowAdmission {
         if directory.bans.is_banned(client_address.ip(), Some(service.id)) {
             return Err(DropReason::Banned.into());
         }
-        if !admission.is_accepting() {
+        if !admission.is_accepting() || !directory.flow_records.resume_admission() {
             return Err(DropReason::Draining.into());
         }
 

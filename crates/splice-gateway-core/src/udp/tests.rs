@@ -181,7 +181,7 @@ fn former_flows_take_bounded_space_and_keep_only_their_own_clients_out() {
         let (records, now) = (&resources.directory.flow_records, get_start_time());
         let (incarnation, version) = Default::default();
         let report = records.build_report(incarnation, version, Duration::ZERO, false, now);
-        records.confirm_report(now);
+        records.confirm_report(version, now);
         report.map_or(Vec::new(), |it| it.flows)
     });
     let records: Vec<_> = records.take_while(|it| !it.is_empty()).flatten().collect();

@@ -1,19 +1,50 @@
 //! A worker's UDP flows in an evacuation. A batch has whole ports.
 
-use std::{collections::BTreeSet, net::IpAddr, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeSet,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use splice_gateway_core::{Service, udp::select_worker};
 use splice_proto::settings::Settings;
+use tokio::time::sleep;
 
 use super::{
     messages::{Hello, Record},
-    worker::{Batch, Entry, log_export_error, run_task},
+    worker::{Batch, Entry, log_export_error, run_survey, run_task},
 };
 use crate::{
     data_path::DataPath, descriptors::ImportedDescriptors, udp::Diversion,
     upgrade::messages::FlowExport, worker::Worker,
 };
+
+/// An evacuation needs no quorum, so it waits for a flow report's commit only this long.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Tells control that no UDP port needs to wait for this gateway, which has been evacuated.
+pub(super) async fn report_evacuation(data_path: &DataPath) {
+    let records = &data_path.directory.flow_records;
+    records.prepare_exemption();
+    run_survey(data_path).await;
+    records.request_exemption();
+    wait_for_report(|| !records.is_exemption_pending(Instant::now())).await;
+}
+
+/// Undoes [`report_evacuation`], so that no first datagram of a flow is dropped for that.
+pub(super) async fn resume_admission(data_path: &DataPath) {
+    wait_for_report(|| data_path.directory.flow_records.resume_admission()).await;
+}
+
+async fn wait_for_report(is_committed: impl Fn() -> bool) {
+    let deadline = Instant::now() + REPORT_TIMEOUT;
+    while !is_committed() && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+    }
+}
 
 /// Fails unless this gateway has space and a socket for the flows of a source.
 pub(super) async fn check_flows(hello: &Hello, data_path: &DataPath) -> Result<()> {
@@ -34,6 +65,7 @@ pub(super) async fn check_flows(hello: &Hello, data_path: &DataPath) -> Result<(
     for (address, is_bound) in Vec::from_iter(checks) {
         ensure!(is_bound.await, "it has not bound UDP port {}", address.port());
     }
+    resume_admission(data_path).await;
     Ok(())
 }
 

@@ -43,6 +43,8 @@ struct Reporter {
     idle_timeout_ms: u64,
     /// Its last account was final.
     is_stopped: bool,
+    /// See [`FlowAccount::is_evacuated`].
+    is_evacuated: bool,
     /// Since when it has been live, and so has renewed leases. `None` while it is silent.
     live_since_ms: Option<u64>,
     /// When it left the roster, after which it can relay no further flow.
@@ -64,6 +66,12 @@ struct ChangeRecord {
     has_overflow: bool,
     /// Set once the loser is fenced, so that no gateway can give it a further flow.
     quarantine_ends_at_ms: Option<u64>,
+}
+
+impl Reporter {
+    fn can_admit_flows(&self) -> bool {
+        !self.is_stopped && !self.is_evacuated
+    }
 }
 
 impl ChangeRecord {
@@ -146,7 +154,7 @@ impl RouteMap {
         if addresses.is_none() && self.cluster.is_version_6() {
             output.record_epoch = Some(accounts.record_epoch);
             let reporters = accounts.reporters.iter().filter(|(_, it)| it.group == group);
-            output.running_incarnations = (reporters.filter(|(_, it)| !it.is_stopped))
+            output.running_incarnations = (reporters.filter(|(_, it)| it.can_admit_flows()))
                 .map(|(name, it)| (name.clone(), it.incarnation))
                 .collect();
         }
@@ -222,7 +230,7 @@ impl RouteMap {
     fn begin_owner_change(&mut self, group: String, address: SocketAddr, loser_id: ServiceId) {
         let (accounts, now_ms) = (&self.cluster.flows.accounts, self.cluster.time_ms);
         let reporters = accounts.reporters.iter();
-        let reporters = reporters.filter(|(_, it)| it.group == group && !it.is_stopped);
+        let reporters = reporters.filter(|(_, it)| it.group == group && it.can_admit_flows());
         let may_have_recent_flows = |it: &Reporter| {
             it.unregistered_at_ms.is_none_or(|at_ms| now_ms < at_ms + it.idle_timeout_ms)
         };
@@ -290,6 +298,7 @@ impl RouteMap {
             incarnation: report.incarnation,
             idle_timeout_ms: report.idle_timeout_ms.min(u32::MAX.into()),
             is_stopped: account.is_final,
+            is_evacuated: account.is_evacuated,
             live_since_ms: match account.is_final {
                 true => None,
                 false => previous.and_then(|it| it.live_since_ms).or(Some(now_ms)),
@@ -298,7 +307,7 @@ impl RouteMap {
         };
         accounts.reporters.insert(name.clone(), reporter);
         let mut accounted = account.owner_changes;
-        if account.is_final {
+        if account.is_final || account.is_evacuated {
             accounted = accounts.iter_changes(group).map(|(at, it)| (at, it.version)).collect();
         }
         for (address, version) in accounted {
@@ -393,7 +402,12 @@ impl RouteMap {
         let (accounts, mut restored) = (&mut flows.accounts, restored.accounts);
         for (name, reporter) in restored.reporters {
             // It may have run again since the backup.
-            let reporter = Reporter { is_stopped: false, live_since_ms: None, ..reporter };
+            let reporter = Reporter {
+                is_stopped: false,
+                is_evacuated: false,
+                live_since_ms: None,
+                ..reporter
+            };
             accounts.reporters.insert(name, reporter);
         }
         accounts.changes.append(&mut restored.changes);

@@ -30,8 +30,8 @@ fn report_flow(fleet: &mut Fleet, binding: FlowBinding, status: FlowStatus) {
 fn send_account(fleet: &mut Fleet, flows: Vec<(FlowBinding, FlowStatus)>) {
     let incarnation = crate::restore_changes::get_peer(fleet, "g0").incarnation;
     let report = FlowReport { incarnation, idle_timeout_ms: IDLE_TIMEOUT_MS, flows };
-    let (record_epoch, owner_changes, is_final) = Default::default();
-    let account = FlowAccount { record_epoch, owner_changes, is_final };
+    let (record_epoch, owner_changes, is_final, is_evacuated) = Default::default();
+    let account = FlowAccount { record_epoch, owner_changes, is_final, is_evacuated };
     let command = FlowCommand::Account { gateway: "g0".into(), report, account };
     fleet.apply(Command::Flow(command)).unwrap();
 }

@@ -140,7 +140,7 @@ impl Process {
             let report = FlowReport { incarnation, idle_timeout_ms, flows: pending.flows };
             let (gateway, account) = (self.name.into(), pending.account.unwrap());
             fleet.apply(Command::Flow(FlowCommand::Account { gateway, report, account })).unwrap();
-            records.confirm_report(now);
+            records.confirm_report(fleet.map.version(), now);
         }
     }
 
@@ -285,34 +285,52 @@ impl Simulation {
         }
     }
 
+    /// Returns whether the first datagram of a new player is relayed.
+    fn join_match(&mut self, port: u16, gateway_index: usize) -> bool {
+        self.add_player(port, gateway_index, u64::MAX);
+        self.send_datagrams();
+        self.players.last().unwrap().service_id.is_some()
+    }
+
+    /// Replaces an owner, and returns whether the map still waits when the quarantine is about to start.
+    fn is_owner_change_delayed(&mut self) -> bool {
+        self.replace_owner(0);
+        self.run_steps(QUARANTINE_DELAY.as_millis() as u64 / STEP_MS - 2, false);
+        let view = unwrap_snapshot(self.fleet.map.watch_gateway(NAMES[0], None));
+        view.former_flows.owner_changes.iter().any(|change| change.is_blocking)
+    }
+
     /// Checks that every port has passed on, at every gateway.
     fn check_recovery(&mut self) {
         self.run_steps(RECOVERY_STEP_COUNT, false);
         for (port, gateway_index) in PORTS.into_iter().flat_map(|port| [(port, 0), (port, 1)]) {
-            self.add_player(port, gateway_index, u64::MAX);
-            self.send_datagrams();
-            let is_served = self.players.last().unwrap().service_id.is_some();
+            let is_served = self.join_match(port, gateway_index);
             assert!(is_served, "{}: port {port} at gateway {gateway_index}", self.description);
         }
     }
 }
 
+fn start_simulation(fault: Fault, seed: u64) -> Simulation {
+    let marks: [Arc<Mutex<MarkState>>; 2] = Default::default();
+    let mut simulation = Simulation {
+        fleet: Fleet::with_hosts(2, Default::default()),
+        random: ChaCha12Rng::seed_from_u64(seed),
+        processes: [0, 1].map(|it| Some(Process::start(NAMES[it], marks[it].clone()))),
+        marks,
+        players: Vec::new(),
+        owners: [(); 2].map(|()| (String::new(), ServiceId(0))),
+        step_count: 0,
+        description: format!("{fault:?} with seed {seed}"),
+    };
+    (0..PORTS.len()).for_each(|index| simulation.replace_owner(index));
+    simulation.check_recovery();
+    simulation
+}
+
 fn run_simulation(fault: Fault) {
     let seed_count = std::env::var("SPLICE_SEED_COUNT").map_or(8, |it| it.parse().unwrap());
     for seed in 0..seed_count {
-        let marks: [Arc<Mutex<MarkState>>; 2] = Default::default();
-        let mut simulation = Simulation {
-            fleet: Fleet::with_hosts(2, Default::default()),
-            random: ChaCha12Rng::seed_from_u64(seed),
-            processes: [0, 1].map(|it| Some(Process::start(NAMES[it], marks[it].clone()))),
-            marks,
-            players: Vec::new(),
-            owners: [(); 2].map(|()| (String::new(), ServiceId(0))),
-            step_count: 0,
-            description: format!("{fault:?} with seed {seed}"),
-        };
-        (0..PORTS.len()).for_each(|index| simulation.replace_owner(index));
-        simulation.check_recovery();
+        let mut simulation = start_simulation(fault, seed);
         for _ in 0..2 {
             simulation.run_fault(fault);
             simulation.check_recovery();
@@ -348,4 +366,39 @@ fn no_player_reaches_a_second_service_after_a_crash_in_a_partition() {
 #[test]
 fn no_player_reaches_a_second_service_after_a_restore() {
     run_simulation(Fault::Restore);
+}
+
+#[test]
+fn evacuated_gateway_delays_no_port_and_admits_no_flow_until_it_is_awaited_again() {
+    let mut simulation = start_simulation(Fault::None, 0);
+    simulation.players.clear();
+    let records = &simulation.processes[1].as_ref().unwrap().directory.flow_records;
+    records.prepare_exemption();
+    records.request_exemption();
+    simulation.run_steps(1, false);
+    simulation.fleet.silence_nodes(&[NAMES[1]]);
+    assert!(!simulation.join_match(PORTS[1], 1));
+    assert!(!simulation.is_owner_change_delayed());
+    assert!(!simulation.join_match(PORTS[1], 1));
+    simulation.fleet.silence_nodes(&[]);
+    simulation.check_recovery();
+    simulation.fleet.silence_nodes(&[NAMES[1]]);
+    assert!(simulation.is_owner_change_delayed());
+}
+
+#[test]
+fn expired_gateway_delays_no_port() {
+    let mut simulation = start_simulation(Fault::Crash, 0);
+    simulation.processes[1] = None;
+    simulation.fleet.silence_nodes(&[NAMES[1]]);
+    while simulation.fleet.get_status().gateways.iter().any(|it| it.name == NAMES[1]) {
+        assert!(simulation.step_count < 4000, "the gateway does not expire");
+        simulation.run_steps(RECOVERY_STEP_COUNT, false);
+    }
+    simulation.run_steps(RECOVERY_STEP_COUNT, false);
+    assert!(!simulation.is_owner_change_delayed());
+    for _ in 0..RECOVERY_STEP_COUNT {
+        assert!(simulation.join_match(PORTS[0], 0), "step {}", simulation.step_count);
+        simulation.run_steps(1, false);
+    }
 }

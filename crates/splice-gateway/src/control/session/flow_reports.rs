@@ -83,10 +83,10 @@ impl Session {
         let report = FlowReport { incarnation, idle_timeout_ms, flows: pending.flows.clone() };
         let body = AccountedFlowReport { report, account: pending.account.clone() };
         let request = self.client.post(path::GATEWAY_FLOWS).json(&body);
-        (request.send::<Committed>().await)
+        let committed = (request.send::<Committed>().await)
             .inspect_err(|error| tracing::debug!(%error, "cannot report UDP flows"))
             .ok()?;
-        records.confirm_report(Instant::now());
+        records.confirm_report(committed.version, Instant::now());
         data_path.recorder.metrics.udp_flow_records.inc_by(pending.flows.len() as u64);
         Some(pending)
     }

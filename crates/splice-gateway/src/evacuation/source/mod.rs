@@ -24,7 +24,11 @@ use serde::{Deserialize, Serialize};
 use splice_api::{EvacuationCall, GatewayEvacuation, GatewayEvacuationState as State};
 use tokio::{sync::Mutex, task::spawn_local, time::sleep};
 
-use super::{RETRY_INTERVAL, Resources, activity::ActivityGuard};
+use super::{
+    RETRY_INTERVAL, Resources,
+    activity::ActivityGuard,
+    flows::{report_evacuation, resume_admission},
+};
 use crate::Config;
 
 /// In the data directory, while moved connections may depend on this gateway's forwarding.
@@ -176,6 +180,7 @@ impl Evacuations {
         if status.state == State::Running {
             return status;
         }
+        resume_admission(&self.resources.data_path).await;
         self.resources.data_path.outbound.resume_after_evacuation();
         match self.resources.shared.iter().try_for_each(|shared| shared.set_evacuated(false)) {
             Ok(()) => GatewayEvacuation { state: State::Cancelled, detail: None, ..status },
@@ -247,6 +252,9 @@ impl Evacuations {
             // A helper that does not run has no steering, and the file exists unless it was not written.
             let _ = self.resources.helper.close_steering(&[]).await;
             let _ = fs::remove_file(self.get_plan_file());
+            if error.is_none() {
+                report_evacuation(&self.resources.data_path).await;
+            }
             self.set_evacuating(false);
             drop(guard);
             self.update_status(|status| {
