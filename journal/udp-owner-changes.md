@@ -24,6 +24,7 @@ The options were compared by reasoning.
 - A sender must not become a former flow in the ordinary wait of half a second, or the next match's early players would be locked out. Hence the 5 s.
 - The quarantine starts at the fence, because a gateway that is cut off can give the last owner new players until then.
 - An expired gateway holds up only itself, or it would delay every port for good. The change stays in the map for its return.
+- An evacuated gateway is [exempt](bugs/udp-evacuated-gateway-delays-ports.md), and admits no flow until control has committed the end of that.
 - A wildcard URL's change exempts the IPs that other services have had all along.
 - A lease does not run while the gateway that last reported its public IP is silent. Keying that by IP, not by incarnation, covers evacuations and shared addresses.
 - A restore takes the backup's records and starts a new *record epoch*. Gateways report all flows again, marks of another epoch count as missing, and each address
