@@ -340,7 +340,8 @@ def test_idle_connection_at_a_paused_gateway_does_not_delay_an_exit(
     with run_unprivileged_cluster(*options) as cluster, ThreadPoolExecutor() as executor:
         command, listing = build_evaluating_command(), f"--outbound={destination.text}"
         with EvaluatingClient(create_server(cluster, "idle", command, listing)) as client:
-            destination.open_connection(client)
+            # The answer carries the gateway's acknowledgement of the request.
+            destination.exchange_bytes(client, destination.open_connection(client))
         carrier, sidecar_pid = find_carrier(cluster, "idle"), cluster.get_holder("idle")["pid"]
         os.kill(carrier.pid, signal.SIGSTOP)
         try:

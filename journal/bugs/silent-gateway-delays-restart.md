@@ -7,6 +7,7 @@ Found by an independent tester, a model. It was a regression of the wait for a f
 **Cause.** The sidecar waited for the end of every session within the save timeout, although only the stream's end was unacknowledged.
 
 **Fix.** A session records the log position of its last payload. The sidecar waits only while that is unacknowledged or a socket has unread output, and then 1 s for the streams' ends.
+The first attempt still waited, because a gateway acknowledged a small write only at the next ping, up to 2 s later. A session with unacknowledged payload now pings every 100 ms.
 The successor's writes are ordered by the outbound fence, not by this wait.
 
 **Cost.** If the gateway returns later, the destination may get a reset after the last byte in place of a FIN, as in 0.5.0. Bytes that a silent gateway has not acknowledged still delay the exit, because it may return.

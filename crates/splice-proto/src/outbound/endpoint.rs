@@ -122,8 +122,11 @@ impl Endpoint {
 
     /// Returns whether the other end may lack bytes of a socket. A stream's end does not count.
     pub fn has_undelivered_payload(&self) -> bool {
+        self.has_unacknowledged_payload() || self.relays.values().any(|it| !it.has_input_ended)
+    }
+
+    pub fn has_unacknowledged_payload(&self) -> bool {
         self.tunnel.get_unacknowledged_range().start < self.payload_end
-            || self.relays.values().any(|it| !it.has_input_ended)
     }
 
     pub fn get_socket_key(&self, stream: StreamId) -> SocketKey {

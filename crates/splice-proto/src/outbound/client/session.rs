@@ -128,7 +128,9 @@ impl Session {
     }
 
     fn get_ping_interval(&self, is_probing: bool) -> Duration {
-        (self.get_link_timeout() / 3).min(if is_probing {
+        // A gateway acknowledges a small write only with its next output, and an exit waits for that.
+        let is_urgent = is_probing || self.endpoint.has_unacknowledged_payload();
+        (self.get_link_timeout() / 3).min(if is_urgent {
             PROBE_INTERVAL
         } else {
             MAX_PING_INTERVAL
