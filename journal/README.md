@@ -21,6 +21,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Extending the link and checkpoint formats](wire-versions.md)
 - [Raising a format version only on request](versions-on-request.md)
 - [One record for every loss](loss-records.md)
+- [Recalling a service from a lost target](recall.md)
 
 ## Process images
 
@@ -42,6 +43,12 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A ptrace stop must not end a blocking call](image-blocking-calls.md)
 - [Watches, named sockets, direct I/O and System V IPC in an image](image-ipc.md)
 - [Replicas of unmodified servers, which are not built](image-replicas.md)
+- [One current copy of a service's files](current-copy-of-files.md)
+- [Proving that a moving file has not changed](image-exact-files.md)
+- [An oracle for the memory and files of process images](image-oracle.md)
+- [Continuing the transfers of a threaded server](image-threaded-transfers.md)
+- [A fixed hash for `SO_REUSEPORT` groups of UDP sockets](image-udp-groups.md)
+- [Private temporary directories](private-temporary-directories.md)
 
 ## Gateways
 
@@ -71,6 +78,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [New clients while a holder has no link](new-clients-without-a-link.md)
 - [A gateway that loses its links and its map at once](cut-without-a-map.md)
 - [The close reason of a deleted service](deletion-reason.md)
+- [One owner for each movable address](movable-address-owners.md)
+- [When a UDP port passes to its next owner](udp-owner-changes.md)
 
 ## The cost of a message
 
@@ -191,6 +200,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [ASGI and Go: process images for moves, and a contract for rollouts](asgi-and-go-contract.md)
 - [The Go library](go-library.md)
 - [The test kit](test-kit.md)
+- [Proving that a Node listener can never continue](abandoned-work.md)
+- [Replacing a PubSub's connection, and not its methods](redis-connection.md)
 
 ## Testing and measuring
 
@@ -212,7 +223,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Which packages the test build optimizes](test-build.md)
 - [Finding intermittent test failures](intermittent-failures.md)
 - [Two test failures that the clients caused](test-client-races.md)
+- [Tests that fail by chance](test-timing.md)
 
 ## Bugs
 
-[bugs/](bugs/README.md) has one entry for each fixed bug, with its cause and its test.
+[bugs/](bugs/README.md) has one entry for each fixed or attempted bug, with its cause and its test.

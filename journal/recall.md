@@ -40,3 +40,9 @@ a tunnel's received or acknowledged position, created, dropped, raised or reassi
 
 The model has 8 seeded bugs, and finds each. `splice-sim --recalls` kills, pauses or cuts off targets around their activation, beside upgrades and restarts of gateways.
 At a recall it rolls its record back to the source's state, and fails if any client has seen the undone part. With gateways that always deny an effect, it does fail.
+
+## Open: the fault matrix
+
+Of the 158 cells at the steps `release` and `resume`, three fail `check_single_holder`: a long `partition` or `drop_outbound` of the target, and a long pause of its host.
+The target activates, and control recalls the source. Both then run service code in one generation, the target behind its fence. A takeover has the same overlap, but in two generations,
+which that check allows. The checker has not been changed, because it would first need proof that no client has seen the fenced target.

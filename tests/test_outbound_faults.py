@@ -25,6 +25,7 @@ from forwarded_server import EvaluatingClient, build_evaluating_command, list_de
 from lab import Lab, run_lab
 from outbound_support import Destination, create_server, find_carrier, move_service
 
+FREEZE_TIMEOUT_OPTION = "--freeze-timeout-ms=1000"
 NAME = "server"
 OUTAGE_S = 1.5
 # From the start of a target's server or skeleton to the fault, which so finds different steps.
@@ -36,7 +37,9 @@ class Scenario:
 
     def __init__(self, lab: Lab, stack: contextlib.ExitStack) -> None:
         self.lab, self.stack = lab, stack
-        _, self.port = create_server(lab, NAME, build_evaluating_command(startup=DATABASE_CLIENTS))
+        _, self.port = create_server(
+            lab, NAME, build_evaluating_command(FREEZE_TIMEOUT_OPTION, startup=DATABASE_CLIENTS)
+        )
         self.carrier = find_carrier(lab, NAME)
         self.client = self.connect_client()
 
@@ -202,7 +205,9 @@ def test_keepalive_detects_a_vanished_destination_after_a_move(
 ) -> None:
     with (
         Destination(DATABASE_IP) as destination,
-        EvaluatingClient(create_server(lab, NAME, build_evaluating_command())) as client,
+        EvaluatingClient(
+            create_server(lab, NAME, build_evaluating_command(FREEZE_TIMEOUT_OPTION))
+        ) as client,
     ):
         peers = [destination.open_connection(client, name) for name in ["probing", "outbound"]]
         options = socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT

@@ -464,7 +464,7 @@
 - [An undo succeeded while the undone revision went everywhere](undo-misses-queued-services.md)
 - [An undo reverted an older deployment of another service](undo-reverts-older-deployment.md)
 - [Two unreachable holders without agents were never moved](unreachable-external-holders-never-moved.md)
-- [Without a replica, a target that dies at its activation loses the state](unreplicated-target-death.md)
+- [Without a replica, a target that died at its activation lost the state](unreplicated-target-death.md)
 - [An update during the first start was reported as running, and was not](update-during-first-start.md)
 - [A successor with a slightly too low descriptor limit dropped idle HTTP connections](upgrade-descriptor-limit.md)
 - [A connection whose destination was unlisted missed its gateway's new listener](unlisted-connection-misses-new-listener.md)
@@ -482,3 +482,156 @@
 - [The agent read an instance's launch file without a limit](unbounded-launch-file.md)
 - [With the shipped unit, an evacuation stopped at the first client of port 443](shipped-helper-cannot-import-low-ports.md)
 - [`status` said that a spare gateway was shutting down](spare-gateway-is-listed-as-problem.md)
+- [The first start of an adapter turns its temporary files into the host's (open)](adapter-first-start-hides-files.md)
+- [An adapter's rollout continued its clients on an empty directory](adapter-rollout-abandons-files.md)
+- [A public address ended up on no machine, or on two](address-on-no-machine-or-two.md)
+- [A map that lacked an admission made a healthy gateway exit](admitted-key-refused-by-stale-map.md)
+- [While only its agent was down, a server's restart gave its files up at once](agent-outage-gives-files-up.md)
+- [A restarted agent marked the holder's files as outdated](agent-restart-outdates-live-files.md)
+- [A stopping agent removed a running server's directory](agent-stop-removes-working-directory.md)
+- [`asgi.run` dropped buffered file output at its exit](asgi-exit-drops-buffered-files.md)
+- [Under the ASGI adapter, a shared Redis listener got no message](asgi-shared-listener-gets-nothing.md)
+- [An ASGI startup that awaited a Redis message hung](asgi-startup-awaits-redis-message.md)
+- [An automatic rollback restarted healthy unmodified servers empty](automatic-rollback-is-forced.md)
+- [A ban was accepted beside gateways of 0.4.0 just after an election](ban-beside-unheard-gateway.md)
+- [Without namespaces, a message of 788 to 791 bytes was reset as TLS](binary-protocol-reset-as-tls.md)
+- [One blocked uploader failed an evacuation, or kept it from ending](blocked-uploader-cannot-be-imported.md)
+- [After a move, Java could not see or kill its children](child-start-time-changes.md)
+- [A forced move failed after `chroot`](chroot-fails-forced-move.md)
+- [A drain, or a reload that changed `bind_wildcard`, reset clients whose `connect` had succeeded](closing-listener-resets-connecting-clients.md)
+- [Two concurrent evacuations both said "can be powered off", and one of those gateways had the clients](concurrent-evacuations-fill-an-empty-gateway.md)
+- [A burst of connections to an unmodified server reset accepted clients](connection-burst-resets-clients.md)
+- [A move dropped the start of a corked datagram](corked-datagram-loses-start.md)
+- [A process's CPU time goes back to 0 in a move](cpu-time-restarts.md)
+- [At the descriptor limit, a killed worker's stream ended cleanly](crash-at-descriptor-limit.md)
+- [One datagram opened a server's private UDP port on its host](datagram-opens-private-udp-port.md)
+- [An adapter lost its files in a shutdown or an unforced evacuation that reported success](declared-transfer-leaves-files.md)
+- [A move dropped an unaccepted connection that had been reset](deferred-connection-hides-reset-one.md)
+- [Mappings of deleted files got wrong or separate copies](deleted-file-copies.md)
+- [A server's replies to a departed client truncated that client's upload](discarded-replies-truncate-upload.md)
+- [A restore adopted a grant that its source had already aborted](empty-cluster-discards-abort.md)
+- [A move truncated the unread input of a client that had reset](ended-connection-loses-input.md)
+- [A child's exit or a `dup2` ended other threads' calls, without a move](engine-interrupts-running-threads.md)
+- [Under a root agent, the engine acted with root's rights for a server that had dropped them](engine-lends-root-rights.md)
+- [The end of a final save to an outbound connection was discarded](exit-truncates-outbound-output.md)
+- [After a move, an exposed port answered for another service](exposed-port-answers-for-other-service.md)
+- [A failed program directory still started for a service with another entry script](failed-directory-under-other-script.md)
+- [A failover right after a move restored a stale part](failover-restores-stale-part.md)
+- [A short partition fenced a holder whose restart was then withheld](fence-before-withheld-start.md)
+- [A fenced target's late confirmation cost a recalled source its state](fenced-target-confirmation-discards-state.md)
+- [A forced move on one host started a second server on the same files](forced-move-precedes-final-save.md)
+- [A forced rollout lost the final save of a server whose files were outside the agent's directory](forced-rollout-overwrites-final-save.md)
+- [A client's own `X-Forwarded-For` reached a forwarded server](forged-address-on-raw-urls.md)
+- [The freeze timeout could not end an image's pause](freeze-timeout-cannot-end-image-pause.md)
+- [A Go rollout wrote a removed field into an embedded struct](go-removed-field-overwrites-embedded.md)
+- [A Go revision could not remove a field that shared a pointer with a later one](go-removed-field-shares-pointer.md)
+- [A half-closed outbound connection never got its keepalive options](half-closed-connection-lacks-keepalive.md)
+- [A finished upload refused moves until a half-closed server had read it](half-closed-upload-refuses-move.md)
+- [A hung program behind the sidecar lost its replica after 5 s](hung-child-loses-replica.md)
+- [An idle QUIC connection delayed a forwarded server's restart by 5 s](idle-connection-delays-restart.md)
+- [The move of an idle Redis was refused as too busy](idle-image-refused-as-busy.md)
+- [With `tcp_notsent_lowat`, an evacuation reset slow readers and reported success](import-exceeds-notsent-lowat.md)
+- [A move dropped TCP input behind an urgent byte](input-behind-urgent-byte.md)
+- [One service's exits reversed a finished rollout on all services](late-exits-are-miscounted.md)
+- [Ten resets on one service reversed a finished rollout](late-resets-halt-rollout.md)
+- [After a short pause, an evacuation's target refused a batch for 30 s](late-syn-blocks-import.md)
+- [A long error message left its move granted for good](long-reason-blocks-moves.md)
+- [A server that listened only on loopback took public clients for local ones](loopback-listener-trusts-public-clients.md)
+- [A scraper's idle connection refused every move](metrics-scraper-blocks-moves.md)
+- [A move dropped ACLs, inode flags, reserved space and the host name](move-drops-file-attributes.md)
+- [A move turned the reset of an outbound connection into a clean end](move-ends-aborted-upload-cleanly.md)
+- [A move took memory that nobody had counted, and shared memory counted many times](move-exhausts-memory.md)
+- [After a move, closed outbound connections used up the limit](move-leaks-closed-outbound-connections.md)
+- [A move lost a deleted open file on NFS](move-loses-deleted-file-on-nfs.md)
+- [A move lost the first answer to a server's datagram](move-loses-first-udp-answer.md)
+- [A completed move rolled back synced writes](move-rolls-back-mapped-writes.md)
+- [An evacuation succeeded although the moved IPv6 address was dead](moved-ipv6-address-fails-duplicate-detection.md)
+- [Moves kept every file that a server had ever deleted](moves-fill-the-disk.md)
+- [A move to release 0.5.0 broke a server's `/splice-host` paths](old-target-drops-alias-paths.md)
+- [An operation showed no lost state although its canary had restarted empty](operation-omits-lost-state.md)
+- [A connection to another program was answered by the calling server](outbound-connection-reaches-caller.md)
+- [After a failed program had overwritten a script, a crashed service stayed down](overwritten-program-has-no-copy.md)
+- [The engine replaced a server's own `SO_REUSEPORT` program](own-reuseport-program-replaced.md)
+- [A Node subscription to `*` got other services' markers](pattern-gets-foreign-markers.md)
+- [The gateways' peer port accepted revoked keys](peer-port-accepts-revoked-key.md)
+- [One server's pipes blocked the moves of a whole host](pipe-limit-blocks-moves.md)
+- [A power loss just after a move zeroed files that were synced long before](power-loss-after-move.md)
+- [A bad program kept being deployed if its rollout had also changed a variable](program-with-revision-is-not-failed.md)
+- [Many threads, or many descriptors of one inode, made the pause quadratic](quadratic-pause.md)
+- [A move changed rare kinds of state](rare-descriptor-state-changes.md)
+- [A move stepped `CLOCK_MONOTONIC_RAW`](raw-clock-steps.md)
+- [A host's reboot after an upgrade in place kept its services down](reboot-fails-deployed-program.md)
+- [A reboot unmounted a shared path under a running server](reboot-unmounts-shared-path.md)
+- [A rollout that changed the Redis password repeated messages](redis-password-repeats-messages.md)
+- [The replies to UNSUBSCRIBE and PING overtook messages, which were then lost](redis-replies-overtake-messages.md)
+- [A lost Redis subscription left a silent gap](redis-reset-is-hidden.md)
+- [A removed `udp://` URL cut an instance of 0.4.0 off from control](removed-udp-url-cuts-off-instance.md)
+- [A replaced server's write reached the database after its successor's](replaced-instance-writes-after-successor.md)
+- [A replica kept a program that had failed for another service](replica-keeps-failed-program.md)
+- [A request in an unread `POST` body kept its forged address](request-hidden-in-unread-body.md)
+- [The dashboard showed no resets after a gateway's upgrade and an election](resets-vanish-after-upgrade.md)
+- [A restart, crash, forced rollout or restore abandoned synced files](restart-abandons-files.md)
+- [After a restart, a UDP server sent to its players from the host](restarted-udp-server-reveals-host.md)
+- [After a disaster restore, a rollout deployed nothing, and an evacuation deployed a replaced program](restore-forgets-images.md)
+- [Revoking a control member's key had no effect](revoked-control-member-votes.md)
+- [A revoked gateway kept its links](revoked-gateway-keeps-links.md)
+- [A revoked gateway learned each new private address from its peers](revoked-gateway-learns-addresses.md)
+- [Revoked key ids stay in the map (open)](revoked-keys-accumulate.md)
+- [A robust mutex reported a dead owner after a move](robust-mutex-loses-owner.md)
+- [A rollout that raised `pingInterval` disconnected every client](rollout-changes-heartbeat.md)
+- [A rollout changed the subprotocol of open WebSockets](rollout-changes-subprotocol.md)
+- [A new program's timer id cancelled a timer of the old program](rollout-confuses-timer-ids.md)
+- [A rollout deleted the new attributes of Starlette's `State`](rollout-deletes-new-state-attributes.md)
+- [A rollout forgot a running listener after 60 s](rollout-forgets-old-listener.md)
+- [A Socket.IO rollout reordered one sender's broadcasts on other servers](rollout-reorders-broadcasts.md)
+- [`rollout start` succeeded without deploying an unmodified server's replaced program](rollout-skips-replaced-server.md)
+- [A rollout split a listener with a default or rest parameter](rollout-splits-acknowledged-listener.md)
+- [A rollout split a typed array that a part shared with a socket](rollout-splits-buffer-of-part.md)
+- [A rollout split an object that two parts shared, if `restore` built instances](rollout-splits-object-of-instances.md)
+- [Services read, took and deleted each other's temporary files](services-share-temporary-files.md)
+- [A move omitted parts of shared memory, or failed for it](shared-memory-incomplete.md)
+- [Short connections from one IP stalled a whole unmodified server](short-connections-exhaust-relay-ports.md)
+- [After SIGTERM, one hung start lost a holder whose timeout was under 30 s](short-deadline-has-no-retry.md)
+- [After a refused reload, a shutdown moved no service](shutdown-after-refused-reload.md)
+- [A shutdown during a restore stopped live holders after 25 s](shutdown-during-restore.md)
+- [The sidecar silently dropped UDP input if many players waited](sidecar-drops-waiting-datagrams.md)
+- [A move ended a relative sleep early](sleep-ends-early.md)
+- [An upload hung for good with a small `client_socket_buffer_bytes`](small-receive-buffer-deadlock.md)
+- [After a move, sockets and pipes belonged to root](sockets-belong-to-root.md)
+- [Memory went back to older values after an `mremap` during a move](stale-write-protection.md)
+- [`--stop-instances` moved nothing on a stalled disk](stalled-disk-blocks-shutdown.md)
+- [A stalled disk hung the move of a service that uses no disk](stalled-disk-hangs-move.md)
+- [After a move, a client's bytes got a child's start time](start-time-changes-client-bytes.md)
+- [Subscription messages reached a Python service before `handle_abort` had ended](subscription-overtakes-abort-hook.md)
+- [A takeover loaded files from before an earlier takeover](takeover-loads-outdated-files.md)
+- [A takeover started on the half-copied files of an aborted move](takeover-loads-partial-copy.md)
+- [A limit of tasks aborted the sidecar in a move, and a control node in a backup](task-limit-aborts-process.md)
+- [A server could not replace its leftover in the host's temporary directories](temporary-link-blocks-leftover.md)
+- [A restart or move undid a server's changes to the host's temporary entries](temporary-link-hides-changes.md)
+- [A threaded server's blocking transfer was cut short](threaded-transfer-truncated.md)
+- [A move lost expiries of POSIX timers](timer-expiries-lost.md)
+- [An adopted former flow blocked its player on every IP](udp-adopted-flow-blocks-other-ips.md)
+- [The answer to a moved server's datagram reached another service](udp-answer-reaches-other-service.md)
+- [A UDP service beside remaining QUIC sockets was reported as served](udp-beside-quic-sockets.md)
+- [Each UDP `bind` took time for every other UDP socket](udp-bind-slows-with-clients.md)
+- [One datagram to a stopped daemon refused every move](udp-error-refuses-move.md)
+- [UDP flows reached another worker after a move](udp-flows-change-workers.md)
+- [A former player's record expired while its gateway was down](udp-lease-ends-in-outage.md)
+- [The probes of a UDP group failed every move, and reached the server](udp-probes-fail-moves.md)
+- [An unmodified UDP server's reply left from another address than the client had dialled](udp-reply-leaves-from-other-address.md)
+- [A restore forgot every UDP flow](udp-restore-forgets-flows.md)
+- [A former player reached the next match at its gateway's second IP](udp-second-ip.md)
+- [A player whose flow was not recorded reached the next match](udp-unrecorded-flow.md)
+- [The undo of a refused rollout took effect, failed, and asked for `--force`](undo-of-refused-rollout.md)
+- [One `rollout undo` went back two deployments](undo-skips-deployment-on-trial.md)
+- [A move dropped the Unix messages behind an empty one](unix-messages-behind-empty-one.md)
+- [Moves between unlike hosts changed registers, overran arrays, or blocked evacuations](unlike-hosts.md)
+- [One unread socket stopped the input of all players](unread-udp-socket-stalls-all-players.md)
+- [A program that could not start was never failed, so its kept copy was not used](unstartable-program-is-not-failed.md)
+- [A gateway's upgrade put a UDP port in quarantine](upgrade-quarantines-udp-port.md)
+- [Behind a wrapper or the sidecar, a second signal from outside discarded a replica](wrapper-hides-external-signal.md)
+- [A killed program never restarted while its wrapper ran](wrapper-outlives-program.md)
+- [A wrapper that restarted its program made an empty process the holder](wrapper-restarts-program.md)
+- [An idle outbound connection at a silent gateway delayed a restart by 65 s](silent-gateway-delays-restart.md)
+- [A gateway that was powered off after its evacuation put UDP ports into quarantine](udp-evacuated-gateway-delays-ports.md)
+- [With an expired gateway, a UDP port went into quarantine after it had passed on](udp-expired-gateway-starts-quarantine.md)

@@ -38,10 +38,13 @@ def check_input_origin(history: History) -> None:
 
 def check_active_intervals(history: History) -> None:
     """P1: service code runs only between its one activation and its stop."""
-    transitions = defaultdict[int, list[str]](list)
+    transitions, start_ticks = defaultdict[int, list[str]](list), dict[int, int]()
     for event in history.select_events("start", "activate", "stop", "input", "output"):
-        if event.kind == "start":  # A new process may have the pid of an earlier one.
-            transitions[event.pid].clear()
+        if event.kind == "start":
+            # A new sidecar may have the pid of an earlier one.
+            if start_ticks.get(event.pid, event.start_ticks) != event.start_ticks:
+                transitions[event.pid].clear()
+            start_ticks[event.pid] = event.start_ticks
         elif event.kind in ("activate", "stop"):
             transitions[event.pid].append(event.kind)
         else:

@@ -44,6 +44,8 @@ class Event:
     sessions: list[str] = field(default_factory=list)
     crc32: int = 0
     total: int = 0
+    # The start time of the process `pid`, in clock ticks.
+    start_ticks: int = 0
 
 
 class RouteVersion(NamedTuple):

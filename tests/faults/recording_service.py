@@ -120,7 +120,8 @@ class Recorder:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.pid = os.getppid()
-        self.labels: dict[str, int] = {}
+        stat_fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        self.labels = {"start_ticks": int(stat_fields[19])}
         self._file = (directory / f"{self.pid}.jsonl").open("ab", buffering=0)
 
     def write_event(self, kind: str, **fields: object) -> None:

@@ -9,13 +9,20 @@ from pathlib import Path
 
 import pytest
 
-from cluster import REPOSITORY_ROOT, SPLICE_BINARY
+from cluster import OLDEST_BINARY, REPOSITORY_ROOT, SPLICE_BINARY
 
 DIRECTORY = Path(__file__).parent
+MODULE_DIRECTORIES = [
+    DIRECTORY / "scripts/modules",
+    DIRECTORY.parent,
+    REPOSITORY_ROOT / "sdk/python/src",
+]
 BUGS = tomllib.loads((DIRECTORY / "symptoms.toml").read_text())
 LIMITS = tomllib.loads((DIRECTORY / "limits.toml").read_text())
 SCRIPTS = BUGS | LIMITS
-FIRST_PORT, PORTS_PER_SCRIPT = 12_000, 300
+# Each worker of pytest-xdist has its own ports.
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+BASE_PORT = 12_000 + 300 * WORKER_INDEX
 # Some symptoms depend on timing, so one run without the symptom proves no fix.
 REQUIRED_PASS_COUNT = 5
 # The script stops its cluster on SIGINT.
@@ -26,12 +33,15 @@ class KnownBugError(Exception):
     """A script has reported its bug's own symptom."""
 
 
-def run_script(script: Path, arguments: list[str], symptom: str, base_port: int) -> None:
+def run_script(script: Path, arguments: list[str], symptom: str) -> None:
+    libraries = sorted(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     environment = {
         "SPLICE_BINARY": SPLICE_BINARY,
-        "SPLICE_BASE_PORT": str(base_port),
+        "SPLICE_BASE_PORT": str(BASE_PORT),
+        "SPLICE_PREVIOUS_BINARY": OLDEST_BINARY,
+        "FAKETIME_LIBRARY": str(next(iter(libraries), "")),
         "SPLICE_NODE_SDK": str(REPOSITORY_ROOT / "sdk/typescript/dist/src/index.js"),
-        "PYTHONPATH": f"{DIRECTORY.parent}:{REPOSITORY_ROOT / 'sdk/python/src'}",
+        "PYTHONPATH": os.pathsep.join(map(str, MODULE_DIRECTORIES)),
     }
     result = subprocess.run(
         [*TIMEOUT_COMMAND, sys.executable, script, *arguments],
@@ -49,19 +59,17 @@ def run_script(script: Path, arguments: list[str], symptom: str, base_port: int)
 
 
 def run_listed_script(name: str) -> None:
-    entry, base_port = SCRIPTS[name], FIRST_PORT + PORTS_PER_SCRIPT * list(SCRIPTS).index(name)
-    script = DIRECTORY / f"scripts/{name}.py"
+    entry, script = SCRIPTS[name], DIRECTORY / f"scripts/{name}.py"
     for _ in range(REQUIRED_PASS_COUNT):
-        run_script(script, entry.get("arguments", []), entry["symptom"], base_port)
+        run_script(script, entry.get("arguments", []), entry["symptom"])
 
 
-def get_marker(name: str) -> pytest.MarkDecorator:
-    """Only the stage `upgrade` builds the previous release."""
-    return pytest.mark.upgrade if "needs_previous_release" in BUGS[name] else pytest.mark.known_bug
+def list_markers(name: str) -> list[pytest.MarkDecorator]:
+    return [pytest.mark.known_bug, *[pytest.mark.slow_known_bug] * ("is_slow" in BUGS[name])]
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=True, reason="a known issue of the README")
-@pytest.mark.parametrize("name", [pytest.param(name, marks=get_marker(name)) for name in BUGS])
+@pytest.mark.parametrize("name", [pytest.param(name, marks=list_markers(name)) for name in BUGS])
 def test_known_bug_is_fixed(name: str) -> None:
     run_listed_script(name)
 
@@ -81,13 +89,16 @@ def test_only_the_symptom_is_an_expected_failure(
 ) -> None:
     (tmp_path / "script.py").write_text(f"raise SystemExit({output!r})")
     with pytest.raises(expected):
-        run_script(tmp_path / "script.py", [], "a loss", FIRST_PORT)
+        run_script(tmp_path / "script.py", [], "a loss")
 
 
-def test_readme_lists_each_known_bug_once() -> None:
+def test_readme_lists_each_kind_of_known_bug_once() -> None:
     readme = (REPOSITORY_ROOT / "README.md").read_text()
-    items = readme.partition("## Known issues")[2].partition("\n## ")[0].split("\n- ")[1:]
-    assert [re.findall(r"scripts/(\w+)\.py", item) for item in items] == [[name] for name in BUGS]
+    section = readme.partition("## Known issues")[2].partition("\n## ")[0]
+    kinds = {name.partition("/")[0] for name in BUGS}
+    assert sorted(re.findall(r"known_bugs/scripts/([\w.]+)", section)) == sorted(
+        kind if (DIRECTORY / "scripts" / kind).is_dir() else f"{kind}.py" for kind in kinds
+    )
 
 
 def test_guarantees_state_each_limit_once() -> None:
