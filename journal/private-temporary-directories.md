@@ -46,3 +46,9 @@ So the monitor copies it, and fails the removal of an entry whose link the serve
 
 **Not solved.** `lstat` still shows a link, so a recursive removal calls `unlink` on the host's directory, and gets `EISDIR`. Removing only the link would revive the directory at a restart.
 Renaming it aside would let `rm -f /tmp/*` displace every directory of the host. Correcting `lstat` and `getdents` needs a stop at each such call of every server. These were compared by reasoning.
+
+## Open: a link that appears during a call
+
+`test_files_in_a_directory_of_the_host_move` failed once with "holds /tmp/NAME/upload open for writing". It repeated an `open` until the link to a new directory of the host appeared.
+By reading, the monitor found no parent directory and recorded nothing, and the link then appeared before the kernel ran the call. The new file so counts as the host's.
+An open one refuses the move, and a closed one would stay behind. The test now waits for the link before it opens the file. The race in the write log remains.

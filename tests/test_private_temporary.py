@@ -89,7 +89,8 @@ observer.start()
     with hosts.connect_to_new_server(name) as client:
         source, target = hosts.list_host_names(name)
         create_public_directory(hosts.translate_path(source, path.parent))
-        wait_until(lambda: client.execute(f"file = open('{path}', 'wb', 0)") is None, "the link")
+        wait_until(lambda: client.evaluate(f"os.path.isdir('{path.parent}')"), "the link")
+        assert client.execute(f"file = open('{path}', 'wb', 0)") is None
         client.execute(f"file.write(b'first')\n{observe_path}")
         hosts.move_service(name)
         client.execute("file.write(b' second'); stop_event.set(); observer.join()")
